@@ -38,7 +38,7 @@ final class ArchiveCipher {
         }
     }
 
-    byte[] readObject(ObjectStore store, String key) throws IOException {
+    byte[] readObject(ObjectReader store, String key) throws IOException {
         byte[] ciphertext =
                 store.readObject(key).orElseThrow(() -> new DamagedArchiveException("object=" + key + " is missing"));
         for (HashFunction mac : macs) {

@@ -44,6 +44,9 @@ public final class Archiver {
 
     private static final int RECORD_BYTES = 4 << 20;
 
+    /** No number of elections reaches this term. */
+    private static final long MIN_TIME_BASED_TERM = 1_000_000_000;
+
     private final LogArchive archive;
     private final ReplicatedLog log;
     private final RecordingStateMachine stateMachine;
@@ -120,9 +123,9 @@ public final class Archiver {
         if (!log.getStatus().isReady()) {
             return false;
         }
+        tail.limitKnownPositions();
         lock.lock();
         try {
-
             Finding current = finding;
             while (true) {
                 if (isEndStale || hasElapsed(endReadNanos, REFRESH_INTERVAL)) {
@@ -173,9 +176,7 @@ public final class Archiver {
         // No entry lies between the two, since this replica had applied all of the archive before the capture.
         snapshot.setLastIndex(Math.max(
                 snapshot.getLastIndex(),
-                isEarlierGeneration(start.head())
-                        ? 0
-                        : start.head().getPosition().getIndex()));
+                isEarlierHistory(start.head()) ? 0 : start.head().getPosition().getIndex()));
         Optional<ArchiveRecord> record = commitSnapshot(
                 start,
                 snapshot,
@@ -203,9 +204,11 @@ public final class Archiver {
                         .setSnapshotSequence(end.lastSequence() + 1)
                         .setSnapshotMillis(environment.getEpochMillis().getAsLong())
                         .clearEntryBytes();
-                if (isEarlierGeneration(end.head())) {
+                if (isEarlierHistory(end.head())) {
                     snapshot.clearPreviousSequence();
-                    head.setPosition(position).setPrerequisiteIndex(prerequisiteIndex);
+                    head.setPosition(position)
+                            .setPrerequisiteIndex(prerequisiteIndex)
+                            .setOriginSequence(end.lastSequence() == 0 ? 0 : head.getSequence());
                 } else if (position.getIndex() > head.getPosition().getIndex()) {
                     head.setPosition(position);
                 }
@@ -263,6 +266,7 @@ public final class Archiver {
         return end.head().toBuilder()
                 .setSequence(end.lastSequence() + 1)
                 .setGeneration(getGeneration())
+                .setTerm(log.getStatus().term())
                 .setTimeMillis(environment.getEpochMillis().getAsLong())
                 .setWriter(environment.nodeId())
                 .setPrerequisiteIndex(Math.max(prerequisiteIndex, end.head().getPrerequisiteIndex()));
@@ -290,7 +294,7 @@ public final class Archiver {
             return describeConflict(ArchiverState.SUPERSEDED, "The site was restored elsewhere");
         }
         tail.resolveUnknownPosition(log.getStatus().appliedIndex());
-        if (head.getSequence() == 0 || isEarlierGeneration(head)) {
+        if (head.getSequence() == 0 || isEarlierHistory(head)) {
             return acceptEnd(/* needsSnapshot= */ true);
         }
         return switch (comparePosition(head.getPosition())) {
@@ -320,7 +324,7 @@ public final class Archiver {
 
     private Finding acceptEnd(boolean needsSnapshot) {
         ArchiveHead head = end.head();
-        tail.markArchived(isEarlierGeneration(head) ? EntryPosition.getDefaultInstance() : head.getPosition());
+        tail.markArchived(isEarlierHistory(head) ? EntryPosition.getDefaultInstance() : head.getPosition());
         isEndStale = needsSnapshot;
         isSnapshotDue = needsSnapshot
                 || head.getSequence() - head.getSnapshotSequence()
@@ -367,9 +371,16 @@ public final class Archiver {
         finding = next;
     }
 
-    /** Such an archive was replaced by an older copy of itself. */
-    private boolean isEarlierGeneration(ArchiveHead head) {
-        return head.getGeneration() < getGeneration();
+    /**
+     * Returns whether this log was restored after the archive's last record, which old disks never were. The restore of a release
+     * without an archive starts no generation, but sets the term to the time in seconds.
+     */
+    private boolean isEarlierHistory(ArchiveHead head) {
+        long term = log.getStatus().term();
+        return head.getGeneration() < LogArchive.computeGeneration(term)
+                || (LogArchive.computeGeneration(term) == 0
+                        && term >= MIN_TIME_BASED_TERM
+                        && term > Math.max(head.getTimeMillis() / 1000, head.getTerm()));
     }
 
     private int getGeneration() {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -50,6 +51,11 @@ public record DirectoryStore(Path root) implements ObjectStore {
         } catch (NoSuchFileException _) {
             return Optional.empty();
         }
+    }
+
+    @Override
+    public Instant readCreationTime(String key) throws IOException {
+        return Files.getLastModifiedTime(root.resolve(key)).toInstant();
     }
 
     @Override

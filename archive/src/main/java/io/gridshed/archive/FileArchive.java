@@ -1,9 +1,11 @@
 package io.gridshed.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -12,9 +14,14 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Immutable files of one site that only the archive holds, in chunks for random access. Each has its own key, which the site's
@@ -22,6 +29,9 @@ import java.util.concurrent.ExecutionException;
  */
 public final class FileArchive {
     static final int CHUNK_BYTES = 256 << 10;
+
+    /** Beside the files, so that a copy of their directory has it too. */
+    private static final String MARKER_KEY = "/partitions/marker";
 
     /** Holds two chunks of each file that a result with a look-back of 45 days reads. */
     private static final long CACHE_BYTES = 64L << 20;
@@ -55,15 +65,7 @@ public final class FileArchive {
                 Files.size(path));
         try (InputStream input = Files.newInputStream(path)) {
             for (long offset = 0; offset < file.sizeBytes; offset += CHUNK_BYTES) {
-                String key = formatKey(file, offset);
-                store.createObject(key, createCipher(file).encryptObject(key, input.readNBytes(CHUNK_BYTES)));
-                try {
-                    readChunk(file, key);
-                } catch (DamagedArchiveException e) {
-                    // The next attempt could not replace it.
-                    store.deleteObject(key);
-                    throw e;
-                }
+                createChunk(file, formatKey(file, offset), input.readNBytes(CHUNK_BYTES));
             }
         }
         return file;
@@ -83,9 +85,56 @@ public final class FileArchive {
 
     /** Reads and authenticates every chunk. */
     public void verifyFile(StoredFile file) throws IOException {
-        for (long offset = 0; offset < file.sizeBytes; offset += CHUNK_BYTES) {
-            readChunk(file, formatKey(file, offset));
+        for (String key : listKeys(file)) {
+            readChunk(file, key);
         }
+    }
+
+    /** Returns whether every chunk exists. It reads none. */
+    public boolean containsFile(StoredFile file) throws IOException {
+        String directory = site + "/" + file.directory;
+        Set<String> keys =
+                new HashSet<>(Lists.transform(store.listNames(directory, ""), name -> directory + "/" + name));
+        return keys.containsAll(listKeys(file));
+    }
+
+    /** Authenticates each chunk, and passes its object to {@code consumer}. */
+    public void exportFile(StoredFile file, BiConsumer<String, byte[]> consumer) throws IOException {
+        for (String key : listKeys(file)) {
+            Optional<byte[]> object = store.readObject(key);
+            createCipher(file).readObject(_ -> object, key);
+            consumer.accept(key, object.orElseThrow());
+        }
+    }
+
+    /** Replaces each missing or corrupt chunk with that of {@code source}. */
+    public void repairFile(StoredFile file, ObjectReader source) throws IOException {
+        for (String key : listKeys(file)) {
+            try {
+                readChunk(file, key);
+            } catch (DamagedArchiveException e) {
+                Optional<byte[]> object = source.readObject(key);
+                if (object.isEmpty()) {
+                    throw e;
+                }
+                byte[] content = createCipher(file).readObject(_ -> object, key);
+                store.deleteObject(key);
+                createChunk(file, key, content);
+            }
+        }
+    }
+
+    /** Returns whether this location is the one for the site's files. An empty directory, as of a missing mount, is not. */
+    public boolean hasMarker() throws IOException {
+        return store.readObject(site + MARKER_KEY).isPresent();
+    }
+
+    public void createMarker() throws IOException {
+        store.createObject(site + MARKER_KEY, "This location has the only copy of old readings.\n".getBytes(UTF_8));
+    }
+
+    public void deleteMarker() throws IOException {
+        store.deleteObject(site + MARKER_KEY);
     }
 
     /** Also deletes what interrupted uploads have left there. */
@@ -93,6 +142,23 @@ public final class FileArchive {
         for (String name : store.listNames(site + "/" + directory, "")) {
             store.deleteObject(site + "/" + directory + "/" + name);
         }
+    }
+
+    private void createChunk(StoredFile file, String key, byte[] content) throws IOException {
+        store.createObject(key, createCipher(file).encryptObject(key, content));
+        try {
+            readChunk(file, key);
+        } catch (DamagedArchiveException e) {
+            // The next attempt could not replace it.
+            store.deleteObject(key);
+            throw e;
+        }
+    }
+
+    private List<String> listKeys(StoredFile file) {
+        return LongStream.iterate(0, offset -> offset < file.sizeBytes, offset -> offset + CHUNK_BYTES)
+                .mapToObj(offset -> formatKey(file, offset))
+                .toList();
     }
 
     private byte[] readCachedChunk(StoredFile file, String key) throws IOException {

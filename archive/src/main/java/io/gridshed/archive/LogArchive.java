@@ -7,7 +7,9 @@ import com.google.common.collect.Iterables;
 import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.archive.proto.ArchiveRecord;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The records and chunks of one log in an {@link ObjectStore}. Thread-safe. */
@@ -72,6 +74,14 @@ public final class LogArchive {
                 : readRecord(sequences.getLast()).getHead();
     }
 
+    /** Returns when the last record was created, if there is one. Needs no secret. */
+    public Optional<Instant> findLastWriteTime() throws IOException {
+        List<Long> sequences = listSequences(0);
+        return sequences.isEmpty()
+                ? Optional.empty()
+                : Optional.of(store.readCreationTime(formatRecordKey(sequences.getLast())));
+    }
+
     /** @param known the head that the caller has last seen, which shortens the listing */
     End findEnd(ArchiveHead known) throws IOException {
         List<Long> sequences = listSequences(Math.max(0, known.getSequence() - 1));
@@ -94,6 +104,18 @@ public final class LogArchive {
             }
         }
         throw requireNonNull(damage);
+    }
+
+    /** Returns the head of the last readable record before {@code sequence}, or one with the sequence 0. */
+    ArchiveHead findHeadBefore(long sequence) throws IOException {
+        for (long earlier = sequence - 1; earlier > 0 && earlier >= sequence - MAX_DAMAGED_RECORD_COUNT; earlier--) {
+            try {
+                return readRecord(earlier).getHead();
+            } catch (DamagedArchiveException _) {
+                // It is damaged, or obsolete and deleted.
+            }
+        }
+        return ArchiveHead.getDefaultInstance();
     }
 
     /** Returns false if another writer has taken the record's sequence. */
@@ -129,7 +151,15 @@ public final class LogArchive {
     }
 
     void createChunk(String chunkName, byte[] content) throws IOException {
-        createObject(formatChunkKey(chunkName), content);
+        String key = formatChunkKey(chunkName);
+        if (!createObject(key, content)) {
+            try {
+                readObject(key);
+            } catch (DamagedArchiveException _) {
+                store.deleteObject(key);
+                createObject(key, content);
+            }
+        }
     }
 
     byte[] readChunk(String chunkName) throws IOException {
@@ -154,7 +184,7 @@ public final class LogArchive {
         return cipher.readObject(store, key);
     }
 
-    private String formatRecordKey(long sequence) {
+    String formatRecordKey(long sequence) {
         return name + "/records/" + formatSequence(sequence);
     }
 

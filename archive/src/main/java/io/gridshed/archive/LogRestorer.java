@@ -17,6 +17,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,11 +29,18 @@ public final class LogRestorer {
     /** The writer of a generation's first record. No node can have this identifier. */
     private static final String WRITER = "(restore)";
 
+    /** Takes the place of {@link #WRITER} if the generation starts from a backup. */
+    private static final String BACKUP_WRITER = "(backup restore)";
+
     private static final Logger LOG = LoggerFactory.getLogger(LogRestorer.class);
 
     private final LogArchive archive;
     private final LogArchive.End end;
+    /** The chunks that this restore has authenticated. A generation shares no others with its predecessors. */
+    private final Set<String> intactChunkNames = new HashSet<>();
+
     private boolean hasReplayed;
+    private String writer = WRITER;
 
     /** The arguments with which every replica of a restored log is created. */
     public record RestoredLog(long term, long lastIndex, Path snapshotDirectory) {}
@@ -48,6 +57,40 @@ public final class LogRestorer {
 
     public ArchiveHead getHead() {
         return end.head();
+    }
+
+    public boolean isEmpty() {
+        return end.lastSequence() == 0;
+    }
+
+    /** Returns whether the last record is the snapshot of a backup, which no node has continued. */
+    public boolean endsWithBackup() {
+        return end.head().getWriter().equals(BACKUP_WRITER);
+    }
+
+    /** Returns the last head that precedes the snapshots of backups at the end. Its sequence is 0 if there is none. */
+    public ArchiveHead findHeadBeforeBackups() throws IOException {
+        ArchiveHead head = end.head();
+        while (head.getWriter().equals(BACKUP_WRITER)) {
+            head = archive.findHeadBefore(head.getSequence());
+        }
+        return head;
+    }
+
+    /** Returns the key of the first record whose entries can refer to the prerequisite log beyond {@code prerequisiteIndex}. */
+    public String findFirstRecordBeyond(long prerequisiteIndex) throws IOException {
+        long sequence = end.head().getSequence();
+        ArchiveHead head = end.head();
+        while (head.getPrerequisiteIndex() > prerequisiteIndex) {
+            sequence = head.getSequence();
+            head = archive.findHeadBefore(sequence);
+        }
+        return archive.formatRecordKey(sequence);
+    }
+
+    /** Makes {@link #startGeneration} record that its snapshot is that of a backup. */
+    public void markBackupSource() {
+        writer = BACKUP_WRITER;
     }
 
     /** Reads and authenticates every object that a restore needs. */
@@ -87,13 +130,12 @@ public final class LogRestorer {
                 .setPosition(LogTail.createPosition(lastIndex))
                 .setTimeMillis(nowMillis)
                 .setSnapshotMillis(nowMillis)
-                .setWriter(WRITER);
+                .setWriter(writer);
         record.getSnapshotBuilder()
                 .setLastIndex(lastIndex)
                 .setReplaySequence(sequence)
                 .addAllFiles(new SnapshotUploader(archive)
-                        .uploadFiles(
-                                directory, FileTime.fromMillis(0), end.head().getSnapshotSequence()));
+                        .uploadFiles(directory, FileTime.fromMillis(0), sequence, intactChunkNames));
         if (!archive.listSequences(end.lastSequence()).isEmpty() || !archive.createRecord(record)) {
             throw new IOException(
                     "A node has written to archive=%s during the restore. Stop every node of that site, and restore again."
@@ -105,7 +147,7 @@ public final class LogRestorer {
 
     /** An earlier snapshot with more entries gives the same state as a damaged later one. */
     private ArchivedSnapshot findIntactSnapshot(@Nullable Path directory) throws IOException {
-        if (end.lastSequence() == 0) {
+        if (isEmpty()) {
             throw new IOException("archive=" + archive.getName() + " is empty");
         }
         long sequence = archive.readRecord(end.lastSequence()).getHead().getSnapshotSequence();
@@ -146,6 +188,7 @@ public final class LogRestorer {
                     directory == null ? OutputStream.nullOutputStream() : createFile(directory, file.getPath())) {
                 for (ArchivedChunk chunk : file.getChunksList()) {
                     output.write(archive.readChunk(chunk.getName()));
+                    intactChunkNames.add(chunk.getName());
                 }
             }
         }

@@ -36,6 +36,9 @@ final class LogTail {
     private final List<EntryPosition> knownPositions = new ArrayList<>();
 
     private EntryPosition bufferStart = createPosition(0);
+    /** Unlimited while the replica replays its own log, in which the archive's last entry can be anywhere. */
+    private int maxKnownPositionCount = Integer.MAX_VALUE;
+
     private long bufferBytes;
     private long gatedIndex;
     private long lastEntryIndex;
@@ -93,6 +96,13 @@ final class LogTail {
         bufferBytes += content.length + ENTRY_OVERHEAD_BYTES;
         while (bufferBytes > maxBufferBytes) {
             removeOldestEntry();
+        }
+    }
+
+    /** Call it once the replica has caught up. Later calls do nothing. */
+    synchronized void limitKnownPositions() {
+        if (maxKnownPositionCount == Integer.MAX_VALUE) {
+            maxKnownPositionCount = knownPositions.size() + buffer.size() + MAX_KNOWN_POSITION_COUNT;
         }
     }
 
@@ -183,7 +193,7 @@ final class LogTail {
                 .addAllKnownPositions(knownPositions);
         if (knownPositions.getLast().equals(bufferStart)) {
             buffer.stream()
-                    .limit(MAX_KNOWN_POSITION_COUNT - knownPositions.size())
+                    .limit(Math.max(0, maxKnownPositionCount - knownPositions.size()))
                     .forEach(entry -> snapshot.addKnownPositions(entry.position()));
         }
         return snapshot.build();
@@ -213,7 +223,7 @@ final class LogTail {
 
     private void removeOldestEntry() {
         BufferedEntry entry = buffer.removeFirst();
-        if (knownPositions.size() < MAX_KNOWN_POSITION_COUNT
+        if (knownPositions.size() < maxKnownPositionCount
                 && knownPositions.getLast().equals(bufferStart)) {
             knownPositions.add(entry.position());
         }

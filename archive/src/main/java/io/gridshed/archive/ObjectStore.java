@@ -1,15 +1,16 @@
 package io.gridshed.archive;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 
 /** Durable, immutable objects under keys such as {@code north/control/records/1}. Thread-safe. Calls block. */
-public interface ObjectStore extends AutoCloseable {
+public interface ObjectStore extends ObjectReader, AutoCloseable {
     /** Creates the object atomically. Returns false, and changes nothing, if {@code key} exists. */
     boolean createObject(String key, byte[] content) throws IOException;
 
-    Optional<byte[]> readObject(String key) throws IOException;
+    /** Returns when the object was created, by the store's clock. */
+    Instant readCreationTime(String key) throws IOException;
 
     /** Returns the names of the objects directly in {@code directory} that sort after {@code afterName}, in order. */
     List<String> listNames(String directory, String afterName) throws IOException;

@@ -1,10 +1,13 @@
 package io.gridshed.archive;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -89,6 +92,15 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
+    public Instant readCreationTime(String key) throws IOException {
+        return callServer(
+                key,
+                () -> client.headObject(
+                                request -> request.bucket(location.bucket()).key(location.prefix() + key))
+                        .lastModified());
+    }
+
+    @Override
     public List<String> listNames(String directory, String afterName) throws IOException {
         String prefix = location.prefix() + directory + "/";
         return callServer(
@@ -125,7 +137,8 @@ public final class S3Store implements ObjectStore {
                 client.putObject(
                         request -> request.bucket(location.bucket())
                                 .key(location.prefix() + key)
-                                .ifNoneMatch("*"),
+                                .ifNoneMatch("*")
+                                .contentMD5(computeContentMd5(content)),
                         RequestBody.fromBytes(content));
                 return true;
             } catch (S3Exception e) {
@@ -135,6 +148,13 @@ public final class S3Store implements ObjectStore {
                 return false;
             }
         });
+    }
+
+    /** A bucket with a default Object Lock retention refuses a write without this header. */
+    @SuppressWarnings("deprecation") // The protocol prescribes MD5.
+    private static String computeContentMd5(byte[] content) {
+        return Base64.getEncoder()
+                .encodeToString(Hashing.md5().hashBytes(content).asBytes());
     }
 
     private <T> T callServer(String key, Supplier<T> call) throws IOException {

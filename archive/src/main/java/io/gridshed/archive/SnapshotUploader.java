@@ -53,6 +53,12 @@ final class SnapshotUploader {
     List<ArchivedFile> uploadFiles(Path directory, FileTime startTime, long snapshotSequence) throws IOException {
         NavigableSet<String> reusableNames = listReusableChunks(snapshotSequence);
         scrubChunks(reusableNames);
+        return uploadFiles(directory, startTime, snapshotSequence, reusableNames);
+    }
+
+    /** @param snapshotSequence names the new chunks; see {@link ChunkNames} */
+    List<ArchivedFile> uploadFiles(Path directory, FileTime startTime, long snapshotSequence, Set<String> reusableNames)
+            throws IOException {
         Map<String, String> namesByHash = new HashMap<>();
         reusableNames.forEach(name -> namesByHash.put(ChunkNames.getContentHash(name), name));
         Map<FileIdentity, List<ArchivedChunk>> uploaded = new HashMap<>();

@@ -17,11 +17,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiverTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final Duration MINUTE = Duration.ofMinutes(1);
+
+    private static final Duration RESTORE_TIME = Duration.ofSeconds(1_800_000_000);
 
     @TempDir
     private Path directory;
@@ -192,6 +195,103 @@ class ArchiverTest {
                 .as("the immutable file's first upload")
                 .hasSize(1);
         assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 500})
+    void continuesTheHistoryThatAReleaseWithoutArchiveRestoredLater(int laterEntryCount) throws IOException {
+        TestReplica restored = startReplica(leader);
+        leader.archiveEntries("abandoned", 2, RESTORE_TIME.minusMinutes(1).dividedBy(2));
+        restored.term = RESTORE_TIME.toSeconds();
+        restored.appendEntries("exemption", laterEntryCount);
+
+        // The node's clock is behind that of the restore.
+        assertThat(restored.runArchiver(MINUTE)).isEqualTo(ArchiverState.CURRENT);
+        restored.archiveEntries("later", 1, SECOND);
+
+        assertThat(replayArchive()).isEqualTo(restored.state.entries);
+    }
+
+    @Test
+    void detectsOldDisksOfAHistoryThatSuchAReleaseRestoredEarlier() throws IOException {
+        TestReplica diskCopy = startReplica(leader);
+        leader.archiveEntries("lost", 1, RESTORE_TIME.plusHours(1));
+        diskCopy.term = RESTORE_TIME.toSeconds() + 10;
+
+        assertThat(diskCopy.runArchiver(MINUTE)).isEqualTo(ArchiverState.ROLLED_BACK);
+    }
+
+    @Test
+    void generationThatWasStartedElsewhereDeletesNoEarlierObject() throws IOException {
+        TestReplica restored = startReplica(leader);
+        leader.archiveEntries("newer", 2, SECOND);
+        List<Path> earlierObjects = listObjects("");
+        restored.term = LogArchive.computeFirstTerm(1);
+
+        restored.archiveEntries("later", 40, MINUTE);
+
+        assertThat(listObjects("")).containsAll(earlierObjects);
+        assertThat(replayArchive()).isEqualTo(restored.state.entries);
+    }
+
+    @Test
+    void generationFromABackupNeedsNoEarlierObject() throws IOException {
+        List<Path> earlierObjects = listObjects("");
+        LogRestorer restorer = LogRestorer.openArchive(TestReplica.openArchive(store));
+        restorer.startGeneration(writeSnapshot(), restorer.getRestoredIndex(), 0);
+
+        for (Path file : earlierObjects) {
+            Files.delete(file);
+        }
+
+        assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    @Test
+    void findsTheArchivesEndAmongMoreReplayedEntriesThanARunningReplicaRemembers() throws IOException {
+        TestReplica restarted = startReplica(leader);
+
+        TestReplica writer = startReplica(restarted);
+        writer.runArchiver(SECOND);
+        for (int round = 0; round < 2; round++) {
+            writer.appendEntries("archived" + round, 30_000);
+            writer.runArchiver(MINUTE);
+            restarted.appendEntries("archived" + round, 30_000);
+        }
+        restarted.appendEntries("outage", 500);
+
+        assertThat(restarted.runArchiver(MINUTE)).isEqualTo(ArchiverState.CURRENT);
+        assertThat(replayArchive()).isEqualTo(restarted.state.entries);
+    }
+
+    /** An order that lets a restore prefer one source must mean that this source has every entry of the other. */
+    @ParameterizedTest
+    @CsvSource({"0,0,EQUAL", "0,2,PREFIX", "0,500,PREFIX", "2,0,NEWER", "2,1,DIVERGED", "1,2,DIVERGED"})
+    void ordersTheArchiveAndASnapshot(int archivedCount, int snapshotCount, ArchiveOrder expected) throws IOException {
+        TestReplica copy = startReplica(leader);
+        copy.appendEntries("unarchived", snapshotCount);
+        leader.archiveEntries("archived", archivedCount, SECOND);
+        boolean isArchiveLater = archivedCount > 0 && snapshotCount != 1;
+
+        assertThat(compareArchive(copy, isArchiveLater ? 0 : Long.MAX_VALUE)).isEqualTo(expected);
+    }
+
+    @Test
+    void ordersAnOldCopyOfTheArchiveAsObsolete() throws IOException {
+        ArchiveHead oldHead = TestReplica.openArchive(store).readHead();
+        leader.archiveEntries("later", 1, SECOND);
+
+        assertThat(ArchiveOrder.compareArchive(oldHead, readPositionFile(leader), oldHead.getTimeMillis() + 1))
+                .isEqualTo(ArchiveOrder.OBSOLETE);
+    }
+
+    private ArchiveOrder compareArchive(TestReplica replica, long snapshotMillis) throws IOException {
+        return ArchiveOrder.compareArchive(
+                TestReplica.openArchive(store).readHead(), readPositionFile(replica), snapshotMillis);
+    }
+
+    private static byte[] readPositionFile(TestReplica replica) {
+        return replica.recorder.getTail().captureSnapshot().toByteArray();
     }
 
     private TestReplica startReplica(@Nullable TestReplica origin) throws IOException {

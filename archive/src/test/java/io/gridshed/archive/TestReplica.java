@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.LogStatus;
+import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ final class TestReplica {
     final RecordingStateMachine recorder;
     final InMemoryLog log;
     final Archiver archiver;
+    long term = 1;
     private final AtomicLong nowNanos = new AtomicLong();
 
     static final class ListStateMachine implements StateMachine {
@@ -68,7 +72,7 @@ final class TestReplica {
                 : origin.log.restoreInto(recorder, Files.createTempDirectory(workDirectory, "snapshot"));
         archiver = new Archiver(
                 openArchive(store),
-                log,
+                withTerm(log),
                 recorder,
                 new Archiver.Environment(
                         "north-1",
@@ -77,6 +81,22 @@ final class TestReplica {
                         ticker,
                         () -> nowNanos.get() / 1_000_000,
                         () -> 0));
+    }
+
+    private ReplicatedLog withTerm(ReplicatedLog delegate) {
+        return Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
+            Object result = method.invoke(delegate, arguments);
+            return result instanceof LogStatus status
+                    ? new LogStatus(
+                            status.nodeId(),
+                            status.isReady(),
+                            status.isLeader(),
+                            status.leaderId(),
+                            term,
+                            status.appliedIndex(),
+                            status.members())
+                    : result;
+        });
     }
 
     static LogArchive openArchive(ObjectStore store) {

@@ -1,17 +1,14 @@
 package io.gridshed.cli.backup;
 
-import io.gridshed.archive.ObjectStore;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.TextTable;
-import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ArchiveStatus;
-import io.gridshed.server.archive.ArchiveLocations;
-import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +19,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code archive} command group. It reads the archive itself, so it works while sites are down. */
-@Command(name = "archive", description = "Inspect the continuous archive, and restore lost sites from it.")
+@Command(
+        name = "archive",
+        subcommands = AdoptCommand.class,
+        description = "Inspect the continuous archive, and restore lost sites from it.")
 public final class ArchiveCommand {
     @Spec
     private CommandSpec command;
@@ -32,15 +32,19 @@ public final class ArchiveCommand {
             description = "Show what the archive holds of each log. Exits with 1 unless all are current.")
     int showStatus(
             @Mixin DataDirectoryOption dataDirectory,
-            @Option(names = "--verify", description = "Also read and authenticate every object that a restore needs.")
+            @Option(
+                            names = "--verify",
+                            description = "Also read and authenticate every object that a restore or a proof needs.")
                     boolean verifiesObjects,
             @Option(names = "--json", description = "Print JSON instead of text.") boolean isJson)
             throws IOException {
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
-        ClusterConfig config = cluster.readConfig();
-        try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
-            ArchiveStatus status = new ClusterArchive(store, config, cluster.getSecrets())
-                    .readStatus(SystemTimeSource.INSTANCE, verifiesObjects);
+        try (var location =
+                OldReadingsArchive.openArchive(cluster, command.commandLine().getErr())) {
+            ArchiveStatus status = location.archive().readStatus(SystemTimeSource.INSTANCE);
+            if (verifiesObjects) {
+                status = new ArchiveVerifier(location).verifyLogs(status);
+            }
             if (isJson) {
                 command.commandLine()
                         .getOut()
@@ -69,11 +73,10 @@ public final class ArchiveCommand {
                     List<String> selectedSites)
             throws IOException, InterruptedException {
         Set<String> sites = new LinkedHashSet<>(selectedSites);
-        new SiteRestorer(
-                        dataDirectory.getClusterDirectory(),
-                        new ArchiveSource(),
-                        command.commandLine().getErr())
-                .restoreSites(sites);
+        ClusterDirectory cluster = dataDirectory.getClusterDirectory();
+        PrintWriter progress = command.commandLine().getErr();
+        sites.forEach(cluster.readConfig()::checkSite);
+        SiteRestorer.restoreSites(cluster, ArchiveSource.openArchive(cluster, progress), sites, progress);
         SiteRestorer.printNextSteps(sites, command.commandLine().getOut());
         return ExitStatus.SUCCESS;
     }

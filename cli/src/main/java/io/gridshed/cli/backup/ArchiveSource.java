@@ -1,33 +1,137 @@
 package io.gridshed.cli.backup;
 
+import io.gridshed.archive.Archiver;
 import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.LogRestorer;
+import io.gridshed.archive.ObjectStore;
+import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.archive.ArchiveLocations;
+import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Restores each log from its archive's newest intact snapshot and the entries after it. */
+/** Restores each log from its archive's newest intact snapshot and the entries after it. A log without a record starts empty. */
 final class ArchiveSource implements RestoreSource {
-    private final Map<String, Long> controlIndexes = new HashMap<>();
+    /** A site that has just started writes its first record within this time. */
+    private static final Duration FIRST_RECORD_TIMEOUT = Archiver.HEARTBEAT_INTERVAL.multipliedBy(2);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private final PrintWriter warnings;
+    private final Map<String, ArchiveHead> controlHeads = new HashMap<>();
+    private final Set<String> incompleteSites = new HashSet<>();
+
+    private ArchiveSource(PrintWriter warnings) {
+        this.warnings = warnings;
+    }
+
+    /** Refuses a location that no record proves to be the cluster's, or whose logs are of two histories. */
+    static ArchiveSource openArchive(ClusterDirectory cluster, PrintWriter warnings)
+            throws IOException, InterruptedException {
+        ClusterConfig config = cluster.readConfig();
+        try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
+            var archive = new ClusterArchive(store, config, cluster.getSecrets());
+            long deadlineNanos = System.nanoTime() + FIRST_RECORD_TIMEOUT.toNanos();
+            List<LogRestorer> logs = openReadableLogs(archive);
+            while (logs.isEmpty()) {
+                Checks.checkInput(
+                        System.nanoTime() - deadlineNanos < 0,
+                        "The location %s has no readable record of this cluster. Mount it, or correct settings.archive.url or backup-secret. If the archive is lost, run 'gridshed backup restore'."
+                                .formatted(ArchiveLocations.resolveUrl(config, cluster.getSecrets())));
+                Thread.sleep(POLL_INTERVAL);
+                logs = openReadableLogs(archive);
+            }
+            checkBackupRestoreIsComplete(logs);
+        }
+        return new ArchiveSource(warnings);
+    }
+
+    /** Throws unless the archived readings refer only to control entries up to {@code control}. */
+    static void checkPrerequisite(String site, ArchiveHead control, LogRestorer readings) throws IOException {
+        long controlIndex = control.getPosition().getIndex();
+        if (readings.getHead().getPrerequisiteIndex() > controlIndex) {
+            throw new DamagedArchiveException(
+                    "The archive of site=%s has control entries only up to index=%d, and its readings refer to later ones from object=%s on. If those entries are lost, delete that record and the later ones."
+                            .formatted(site, controlIndex, readings.findFirstRecordBeyond(controlIndex)));
+        }
+    }
 
     @Override
     public void checkLog(String site, LogKind log, LogRestorer archive) throws IOException {
         if (log == LogKind.CONTROL) {
-            controlIndexes.put(site, archive.getHead().getPosition().getIndex());
-        } else if (archive.getHead().getPrerequisiteIndex() > controlIndexes.getOrDefault(site, 0L)) {
-            throw new DamagedArchiveException(
-                    "The archive of site=%s lacks the control entries up to index=%d, to which its readings refer"
-                            .formatted(site, archive.getHead().getPrerequisiteIndex()));
+            controlHeads.put(site, archive.getHead());
+        } else {
+            checkPrerequisite(site, controlHeads.getOrDefault(site, ArchiveHead.getDefaultInstance()), archive);
+        }
+        if (archive.isEmpty()) {
+            incompleteSites.add(site);
+            warnings.printf(
+                    "The archive has no record of %s/%s, so that log starts empty. If an earlier location or a copy has it, do not start the nodes: restore from there.%n",
+                    site, log.getLogName());
         }
     }
 
     @Override
     public long loadLog(String site, LogKind log, LogRestorer archive, StateMachine stateMachine, Path directory)
             throws IOException {
-        archive.replayArchive(stateMachine, directory);
+        if (!archive.isEmpty()) {
+            warnings.printf(
+                    "The archive has %s/%s up to %s%n",
+                    site,
+                    log.getLogName(),
+                    Instant.ofEpochMilli(archive.getHead().getTimeMillis()));
+            archive.replayArchive(stateMachine, directory);
+        }
         return archive.getRestoredIndex();
+    }
+
+    @Override
+    public void detachCell(String region, RegionStateMachine state, long logIndex) {
+        state.detachFromCell(logIndex);
+        if (incompleteSites.contains(region)) {
+            // Another location may have had published versions.
+            state.skipResultVersions(SystemTimeSource.INSTANCE.getEpochMillis());
+        }
+    }
+
+    private static List<LogRestorer> openReadableLogs(ClusterArchive archive) throws IOException {
+        List<LogRestorer> logs = new ArrayList<>();
+        for (String site : archive.config().getSiteNames()) {
+            for (LogKind log : archive.listLogs(site)) {
+                try {
+                    logs.add(LogRestorer.openArchive(archive.openLog(site, log)));
+                } catch (DamagedArchiveException _) {
+                    // It stops only the restore of its own site.
+                }
+            }
+        }
+        return logs.stream().allMatch(LogRestorer::isEmpty) ? List.of() : logs;
+    }
+
+    private static void checkBackupRestoreIsComplete(List<LogRestorer> logs) {
+        for (LogRestorer restored : logs) {
+            long restoreMillis = restored.getHead().getTimeMillis();
+            Checks.checkInput(
+                    !restored.endsWithBackup()
+                            || logs.stream().allMatch(log -> log.getHead().getTimeMillis() >= restoreMillis),
+                    "The 'gridshed backup restore' of %s has replaced only some logs of the archive. Repeat it with the same options."
+                            .formatted(Instant.ofEpochMilli(restoreMillis)));
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.protocol.credential.Secret;
+import io.gridshed.server.log.SnapshotArchives;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Optional;
 
 /** Encrypts and authenticates the archives of a backup under one secret. The file's name is authenticated too. */
 final class BackupCipher {
@@ -58,11 +60,25 @@ final class BackupCipher {
                 InputStream input = createAead().newDecryptingStream(ciphertext, getAssociatedData(file))) {
             Files.copy(input, plaintextFile);
         } catch (GeneralSecurityException | IOException e) {
-            throw new IOException(
-                    "Cannot decrypt %s: %s"
-                            .formatted(file, Throwables.getRootCause(e).getMessage()),
-                    e);
+            throw describeFailure(file, e);
         }
+    }
+
+    /** Returns the content of one file of the snapshot in {@code file}, if it has that file. */
+    Optional<byte[]> readSnapshotFile(Path file, String path) throws IOException {
+        try (InputStream ciphertext = Files.newInputStream(file);
+                InputStream input = createAead().newDecryptingStream(ciphertext, getAssociatedData(file))) {
+            return SnapshotArchives.readFile(input, path);
+        } catch (GeneralSecurityException | IOException e) {
+            throw describeFailure(file, e);
+        }
+    }
+
+    private static IOException describeFailure(Path file, Exception cause) {
+        return new IOException(
+                "Cannot decrypt %s: %s"
+                        .formatted(file, Throwables.getRootCause(cause).getMessage()),
+                cause);
     }
 
     private StreamingAead createAead() throws GeneralSecurityException {

@@ -2,19 +2,19 @@ package io.gridshed.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.archive.ObjectStore;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.operator.Checks;
-import io.gridshed.server.archive.ArchiveLocations;
-import io.gridshed.server.archive.ClusterArchive;
+import io.gridshed.region.readings.OldReadings;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,7 +34,8 @@ public final class BackupCommand {
 
     @Command(
             name = "create",
-            description = "Copy a snapshot of every log, encrypted. Exits with 1 if a site is missing from the backup.")
+            description =
+                    "Copy a snapshot of every log and the old readings, encrypted. Exits with 1 if a site or old readings are missing from the backup.")
     int createBackup(
             @Mixin DataDirectoryOption dataDirectory,
             @Parameters(paramLabel = "DIR", description = "A new directory.") Path backupDirectory,
@@ -51,6 +52,7 @@ public final class BackupCommand {
         if (!failedSites.isEmpty()) {
             throw new IOException(backupDirectory + " lacks sites=" + failedSites);
         }
+        BackupManifest.readManifest(backupDirectory).checkOldReadings(backupDirectory);
         command.commandLine().getOut().println("Wrote a backup of " + sites + " to " + backupDirectory);
         return ExitStatus.SUCCESS;
     }
@@ -61,6 +63,7 @@ public final class BackupCommand {
         for (String site : manifest.listSites()) {
             manifest.verifySite(backupDirectory, site);
         }
+        manifest.checkOldReadings(backupDirectory);
         command.commandLine()
                 .getOut()
                 .println("The backup of " + manifest.listSites() + " at " + manifest.startedAt() + " is intact");
@@ -70,7 +73,7 @@ public final class BackupCommand {
     @Command(
             name = "restore",
             description =
-                    "Create the logs of lost sites: from the archive if it has them, since it is newer, and else those of every site from a backup.")
+                    "Create the logs of lost sites from a backup or from the archive, whichever is newer. Without the archive, those of every site.")
     int restoreBackup(
             @Mixin DataDirectoryOption dataDirectory,
             @Parameters(paramLabel = "DIR") Path backupDirectory,
@@ -83,35 +86,34 @@ public final class BackupCommand {
                     List<String> selectedSites,
             @Option(
                             names = "--ignore-archive",
-                            description = "Return every site to the backup, although the archive has a later state.")
+                            description =
+                                    "Return every site to the backup, and lose all later changes, whatever the archive has.")
                     boolean ignoresArchive)
             throws IOException, InterruptedException {
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
         List<String> allSites = cluster.readConfig().getSiteNames();
         Set<String> sites = new LinkedHashSet<>(requireNonNullElse(selectedSites, allSites));
         sites.forEach(cluster.readConfig()::checkSite);
-        RestoreSource source = BackupSource.openBackup(cluster, backupDirectory);
-        if (!ignoresArchive && isAnySiteArchived(cluster, sites)) {
-            command.commandLine().getErr().println("Using the archive, which is newer than the backup");
-            source = new ArchiveSource();
+        PrintWriter progress = command.commandLine().getErr();
+        BackupSource backup = BackupSource.openBackup(cluster, backupDirectory);
+        RestoreSource source =
+                ignoresArchive ? backup : new SourceSelector(cluster, backup, progress).selectSource(sites);
+        if (source.isBackup()) {
+            List<String> emptyRegions =
+                    allSites.stream().filter(backup::lacksRegion).toList();
+            sites.addAll(emptyRegions);
+            Checks.checkInput(sites.containsAll(allSites), "A backup restores only sites=" + allSites + " together");
+            progress.println("Every change after " + backup.manifest().startedAt() + " is lost");
+            emptyRegions.forEach(
+                    region -> progress.println("The backup lacks region=" + region + ", which starts empty"));
         }
-        Checks.checkInput(
-                !source.isBackup() || sites.containsAll(allSites),
-                "A backup restores only sites=" + allSites + " together");
-        new SiteRestorer(cluster, source, command.commandLine().getErr()).restoreSites(sites);
+        Map<String, OldReadings> oldReadings = SiteRestorer.restoreSites(cluster, source, sites, progress);
         SiteRestorer.printNextSteps(sites, command.commandLine().getOut());
-        return ExitStatus.SUCCESS;
-    }
-
-    private static boolean isAnySiteArchived(ClusterDirectory cluster, Set<String> sites) throws IOException {
-        try (ObjectStore store = ArchiveLocations.openStore(cluster.readConfig(), cluster.getSecrets())) {
-            var archive = new ClusterArchive(store, cluster.readConfig(), cluster.getSecrets());
-            for (String site : sites) {
-                if (!archive.openLog(site, archive.listLogs(site).getFirst()).isEmpty()) {
-                    return true;
-                }
+        try (var archive = OldReadingsArchive.openArchive(cluster, progress)) {
+            for (var region : oldReadings.entrySet()) {
+                archive.restoreFiles(region.getKey(), region.getValue(), backupDirectory);
             }
-            return false;
         }
+        return ExitStatus.SUCCESS;
     }
 }

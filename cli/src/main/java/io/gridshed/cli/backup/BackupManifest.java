@@ -32,17 +32,22 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
      * The snapshot of one log. Earlier releases also wrote {@code unreached_since}.
      *
      * @param outboxSha256 of the log's {@link EarlierOutbox}, if it has one
+     * @param oldReadings the copy of the log's {@link io.gridshed.region.readings.OldReadings}, if it has any
      */
     @JsonIgnoreProperties("unreached_since")
     record Archive(
             String site,
             LogKind log,
             String sha256,
-            @Nullable String outboxSha256) {
+            @Nullable String outboxSha256,
+            @Nullable OldReadingsCopy oldReadings) {
         Archive {
             checkArgument(site != null && log != null && sha256 != null, "an archive needs site, log and sha256");
         }
     }
+
+    /** @param missingFileCount the files that the archive could not supply */
+    record OldReadingsCopy(String sha256, int missingFileCount) {}
 
     BackupManifest {
         checkArgument(
@@ -71,6 +76,10 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
         return backupDirectory.resolve(region + ".outbox.zip.enc");
     }
 
+    static Path getOldReadingsFile(Path backupDirectory, String region) {
+        return backupDirectory.resolve(region + ".old-readings.zip");
+    }
+
     static String computeFileHash(Path file) throws IOException {
         return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
     }
@@ -91,6 +100,23 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
                 ? List.of(LogKind.CENTER)
                 : List.of(LogKind.CONTROL, LogKind.READINGS)) {
             verifyArchive(backupDirectory, site, log);
+        }
+        OldReadingsCopy copy =
+                findArchive(site, LogKind.READINGS).map(Archive::oldReadings).orElse(null);
+        if (copy != null) {
+            verifyFile(getOldReadingsFile(backupDirectory, site), copy.sha256());
+        }
+    }
+
+    /** Throws if the archive could not supply all old readings. */
+    void checkOldReadings(Path backupDirectory) throws IOException {
+        for (Archive archive : archives) {
+            OldReadingsCopy copy = archive.oldReadings();
+            if (copy != null && copy.missingFileCount() > 0) {
+                throw new IOException(
+                        "%s restores the logs, but lacks file_count=%d of the old readings of site=%s. Keep the earlier backups, and repair the archive."
+                                .formatted(backupDirectory, copy.missingFileCount(), archive.site()));
+            }
         }
     }
 

@@ -1,6 +1,10 @@
 package io.gridshed.cli.backup;
 
+import io.gridshed.archive.ArchiveOrder;
 import io.gridshed.archive.LogRestorer;
+import io.gridshed.archive.RecordingStateMachine;
+import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.format.InvalidInputException;
@@ -16,7 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 
-/** Restores each log from its snapshot in a backup. */
+/** Restores each log from its snapshot in a backup. A region that the backup lacks starts empty. */
 record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher cipher, int readingIntervalS)
         implements RestoreSource {
     static BackupSource openBackup(ClusterDirectory cluster, Path backupDirectory) {
@@ -39,12 +43,18 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
 
     @Override
     public void checkLog(String site, LogKind log, LogRestorer archive) throws IOException {
-        manifest.verifyArchive(backupDirectory, site, log);
+        if (!lacksRegion(site)) {
+            manifest.verifyArchive(backupDirectory, site, log);
+        }
+        archive.markBackupSource();
     }
 
     @Override
     public long loadLog(String site, LogKind log, LogRestorer archive, StateMachine stateMachine, Path directory)
             throws IOException {
+        if (lacksRegion(site)) {
+            return archive.getRestoredIndex();
+        }
         long lastIndex = extractFile(BackupManifest.getArchiveFile(backupDirectory, site, log), directory);
         if (manifest.findArchive(site, log).orElseThrow().outboxSha256() != null) {
             Path outboxDirectory = directory.resolveSibling("outbox-" + site);
@@ -56,7 +66,10 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     }
 
     @Override
-    public void detachCell(RegionStateMachine state, long logIndex) {
+    public void detachCell(String region, RegionStateMachine state, long logIndex) {
+        if (lacksRegion(region)) {
+            return;
+        }
         state.detachFromCell(logIndex, manifest.startedAt().toEpochMilli());
         state.skipResultVersions(SystemTimeSource.INSTANCE.getEpochMillis());
     }
@@ -64,6 +77,25 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     @Override
     public boolean isBackup() {
         return true;
+    }
+
+    boolean lacksRegion(String site) {
+        return !site.equals(ClusterConfig.CENTER) && !manifest.listSites().contains(site);
+    }
+
+    ArchiveOrder compareArchive(String site, LogKind log, LogRestorer archive) throws IOException {
+        ArchiveHead head = archive.findHeadBeforeBackups();
+        if (manifest.findArchive(site, log).isEmpty()) {
+            return head.getSequence() == 0 ? ArchiveOrder.EMPTY : ArchiveOrder.NEWER;
+        }
+        manifest.verifyArchive(backupDirectory, site, log);
+        return ArchiveOrder.compareArchive(
+                head,
+                cipher.readSnapshotFile(
+                                BackupManifest.getArchiveFile(backupDirectory, site, log),
+                                RecordingStateMachine.POSITION_FILE_NAME)
+                        .orElse(null),
+                manifest.startedAt().toEpochMilli());
     }
 
     /** Returns the snapshot's last index. */

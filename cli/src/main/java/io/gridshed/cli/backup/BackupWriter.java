@@ -1,9 +1,11 @@
 package io.gridshed.cli.backup;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
+import io.gridshed.region.readings.OldReadings;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.LogKind;
@@ -18,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Copies snapshots from running sites. */
 final class BackupWriter {
@@ -56,8 +59,10 @@ final class BackupWriter {
             }
         }
         answeringSites.forEach(this::downloadSite);
-        List<BackupManifest.Archive> archives =
-                archivesBySite.values().stream().flatMap(List::stream).toList();
+        List<BackupManifest.Archive> archives = new ArrayList<>();
+        for (BackupManifest.Archive archive : Iterables.concat(archivesBySite.values())) {
+            archives.add(archive.log() == LogKind.READINGS ? addOldReadings(archive) : archive);
+        }
         if (!archives.isEmpty()) {
             DurableFiles.syncTree(backupDirectory);
             var manifest =
@@ -70,6 +75,26 @@ final class BackupWriter {
         return config.getSiteNames().stream()
                 .filter(site -> sites.contains(site) && !archivesBySite.containsKey(site))
                 .toList();
+    }
+
+    private BackupManifest.Archive addOldReadings(BackupManifest.Archive archive) throws IOException {
+        Optional<byte[]> state = cipher.readSnapshotFile(
+                BackupManifest.getArchiveFile(backupDirectory, archive.site(), archive.log()),
+                EarlierOutbox.STATE_FILE);
+        OldReadings oldReadings = OldReadings.parseSnapshot(state.orElse(new byte[0]));
+        if (oldReadings.files().isEmpty()) {
+            return archive;
+        }
+        Path file = BackupManifest.getOldReadingsFile(backupDirectory, archive.site());
+        try (var source = OldReadingsArchive.openArchive(cluster, progress)) {
+            int missingFileCount = source.exportFiles(archive.site(), oldReadings, file);
+            return new BackupManifest.Archive(
+                    archive.site(),
+                    archive.log(),
+                    archive.sha256(),
+                    archive.outboxSha256(),
+                    new BackupManifest.OldReadingsCopy(BackupManifest.computeFileHash(file), missingFileCount));
+        }
     }
 
     private boolean downloadOutbox(String region) {
@@ -97,7 +122,8 @@ final class BackupWriter {
                         BackupManifest.computeFileHash(file),
                         log == LogKind.READINGS && Files.exists(outboxFile)
                                 ? BackupManifest.computeFileHash(outboxFile)
-                                : null));
+                                : null,
+                        /* oldReadings= */ null));
             }
             archivesBySite.put(site, archives);
         } catch (ProblemException | IOException e) {

@@ -51,17 +51,18 @@ public final class InitCellCommand implements Callable<Integer> {
         }
 
         @Override
-        public void detachCell(RegionStateMachine state, long logIndex) {}
+        public void detachCell(String region, RegionStateMachine state, long logIndex) {}
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
-        new SiteRestorer(
-                        cluster,
-                        new EmptySource(command.commandLine().getErr()),
-                        command.commandLine().getErr())
-                .restoreSites(Set.of(cluster.readConfig().getRegion(region).name()));
+        PrintWriter progress = command.commandLine().getErr();
+        SiteRestorer.restoreSites(
+                cluster,
+                new EmptySource(progress),
+                Set.of(cluster.readConfig().getRegion(region).name()),
+                progress);
         return ExitStatus.SUCCESS;
     }
 }

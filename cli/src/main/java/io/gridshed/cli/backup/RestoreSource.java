@@ -9,7 +9,7 @@ import java.nio.file.Path;
 
 /** Where the logs of a restore come from. */
 interface RestoreSource {
-    /** Throws unless this source may replace the log whose archive is {@code archive}. */
+    /** Throws unless this source may replace the log whose archive is {@code archive}. It is called for all logs before any is loaded. */
     void checkLog(String site, LogKind log, LogRestorer archive) throws IOException;
 
     /**
@@ -21,9 +21,7 @@ interface RestoreSource {
             throws IOException;
 
     /** Turns a loaded control state into that of a cell that awaits its rebuild. */
-    default void detachCell(RegionStateMachine state, long logIndex) {
-        state.detachFromCell(logIndex);
-    }
+    void detachCell(String region, RegionStateMachine state, long logIndex);
 
     /** Returns whether the source lacks changes that the archive would have, such as key rotations. */
     default boolean isBackup() {

@@ -6,6 +6,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.archive.Archiver;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
@@ -21,13 +22,10 @@ import io.gridshed.client.operator.CenterFence;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
-import io.gridshed.region.readings.ReadingsStateMachine;
-import io.gridshed.region.readings.store.SegmentStore;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.region.readings.OldReadings;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.OfflineReplicas;
@@ -37,7 +35,6 @@ import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
-import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -61,29 +58,40 @@ final class SiteRestorer {
     private final ClusterConfig config;
     private final RestoreSource source;
     private final PrintWriter progress;
-    private final Path stagingDirectory;
+    private final StagingDirectory staging;
     private final Table<String, LogKind, LogRestorer> archives = HashBasedTable.create();
     private final List<StagedLog> stagedLogs = new ArrayList<>();
-    private final List<RecordStorage> storages = new ArrayList<>();
+    private final Map<String, OldReadings> oldReadings = new TreeMap<>();
     private final Map<String, RegionStateMachine> cells = new TreeMap<>();
     private final long nowMillis = SystemTimeSource.INSTANCE.getEpochMillis();
 
     private record StagedLog(String site, LogKind log, long lastIndex, Path snapshotDirectory) {}
 
-    SiteRestorer(ClusterDirectory cluster, RestoreSource source, PrintWriter progress) {
+    private SiteRestorer(
+            ClusterDirectory cluster, RestoreSource source, StagingDirectory staging, PrintWriter progress) {
         this.cluster = cluster;
         this.source = source;
+        this.staging = staging;
         this.progress = progress;
         config = cluster.readConfig();
-        stagingDirectory = cluster.resolvePath("restore-staging");
     }
 
-    void restoreSites(Set<String> sites) throws IOException, InterruptedException {
+    /** Returns the files that each restored region expects in the archive. */
+    @CanIgnoreReturnValue
+    static Map<String, OldReadings> restoreSites(
+            ClusterDirectory cluster, RestoreSource source, Set<String> sites, PrintWriter progress)
+            throws IOException, InterruptedException {
+        try (var staging = new StagingDirectory(cluster.resolvePath("restore-staging"))) {
+            var restorer = new SiteRestorer(cluster, source, staging, progress);
+            restorer.createNodes(sites);
+            return restorer.oldReadings;
+        }
+    }
+
+    private void createNodes(Set<String> sites) throws IOException, InterruptedException {
         checkNodesAreGone(sites);
         try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
             openArchives(sites, new ClusterArchive(store, config, cluster.getSecrets()));
-            DurableFiles.deleteTree(stagingDirectory);
-            ClusterDirectory.createPrivateDirectories(stagingDirectory);
             for (String region : Iterables.filter(config.getRegionNames(), sites::contains)) {
                 stageCell(region);
             }
@@ -99,9 +107,6 @@ final class SiteRestorer {
                 Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
             }
             DurableFiles.syncPath(cluster.resolvePath("nodes"));
-        } finally {
-            storages.forEach(RecordStorage::close);
-            DurableFiles.deleteTree(stagingDirectory);
         }
     }
 
@@ -158,30 +163,28 @@ final class SiteRestorer {
     private void stageCell(String region) throws IOException {
         progress.println("Restoring " + region);
         var state = new RegionStateMachine();
-        var control = new ControlStateMachine(state, createStorage());
+        var control = new ControlStateMachine(state, staging.createStorage());
         long lastIndex = loadLog(region, LogKind.CONTROL, control);
-        source.detachCell(state, lastIndex);
+        source.detachCell(region, state, lastIndex);
         stageLog(region, LogKind.CONTROL, lastIndex, control);
         cells.put(region, state);
 
-        var grid = new ReadingGrid(config.readingIntervalS());
-        // A failed write of the store also fails its snapshot.
-        try (var store = new SegmentStore(createDirectory(), grid, SegmentStore.DEFAULT_MEMTABLE_BYTES, _ -> {})) {
-            var results = new ResultStore(createStorage());
-            var readings = new ReadingsStateMachine(grid, store, results, results);
+        oldReadings.put(region, staging.callWithReadings(config.readingIntervalS(), readings -> {
             stageLog(region, LogKind.READINGS, loadLog(region, LogKind.READINGS, readings), readings);
-        }
+            return readings.listOldReadings();
+        }));
     }
 
     private void stageCenter(Set<String> restoredSites) throws IOException {
         progress.println("Restoring " + ClusterConfig.CENTER);
-        var center = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, createStorage());
+        var center = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, staging.createStorage());
         long lastIndex = loadLog(ClusterConfig.CENTER, LogKind.CENTER, center);
         for (String region : config.getRegionNames()) {
             if (!restoredSites.contains(region)) {
                 cells.put(region, readSurvivingCell(region));
             }
         }
+        checkCenterHasHistory();
         try {
             center.recoverFromCells(new CenterRecovery.Inputs(cells, restoredSites, nowMillis, source.isBackup()));
         } catch (IllegalArgumentException e) {
@@ -190,9 +193,20 @@ final class SiteRestorer {
         stageLog(ClusterConfig.CENTER, LogKind.CENTER, lastIndex, center);
     }
 
+    /** The center archives a cell's epoch before the cell gets it. */
+    private void checkCenterHasHistory() {
+        boolean wasRegistered = cells.values().stream()
+                .anyMatch(cell -> cell.getEpoch() > 0 || cell.getRegistry().getDeviceCount() > 0);
+        Checks.checkInput(
+                source.isBackup()
+                        || !getArchive(ClusterConfig.CENTER, LogKind.CENTER).isEmpty()
+                        || !wasRegistered,
+                "The location has no record of the center, whose log was archived. Restore from the earlier location or a copy, or run 'gridshed backup restore'.");
+    }
+
     /** Makes the cell reject the lost center, and then reads its state. */
     private RegionStateMachine readSurvivingCell(String region) throws IOException {
-        Path file = createDirectory().resolve("control.zip");
+        Path file = staging.createDirectory().resolve("control.zip");
         try (var client =
                 OperatorClient.connectToSite(cluster, config.getVoters(region), OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
             client.sendRequest(
@@ -210,21 +224,21 @@ final class SiteRestorer {
                             .formatted(region, e.getMessage()),
                     e);
         }
-        Path directory = createDirectory();
+        Path directory = staging.createDirectory();
         SnapshotArchives.extractArchive(file, directory);
         var state = new RegionStateMachine();
-        new ControlStateMachine(state, createStorage()).restoreSnapshot(directory);
+        new ControlStateMachine(state, staging.createStorage()).restoreSnapshot(directory);
         return state;
     }
 
     private long loadLog(String site, LogKind log, StateMachine stateMachine) throws IOException {
-        long lastIndex = source.loadLog(site, log, getArchive(site, log), stateMachine, createDirectory());
+        long lastIndex = source.loadLog(site, log, getArchive(site, log), stateMachine, staging.createDirectory());
         LogMigrations.applyCheckpoint(log, stateMachine, lastIndex);
         return lastIndex;
     }
 
     private void stageLog(String site, LogKind log, long lastIndex, StateMachine stateMachine) throws IOException {
-        Path directory = createDirectory();
+        Path directory = staging.createDirectory();
         stateMachine.captureSnapshot().writeTo(directory);
         stagedLogs.add(new StagedLog(site, log, lastIndex, directory));
     }
@@ -246,18 +260,8 @@ final class SiteRestorer {
         return requireNonNull(archives.get(site, log));
     }
 
-    /** A failure of the store also throws. */
-    private RecordStorage createStorage() throws IOException {
-        storages.add(RecordStorage.createOnDisk(createDirectory(), _ -> {}));
-        return storages.getLast();
-    }
-
-    private Path createDirectory() throws IOException {
-        return Files.createTempDirectory(stagingDirectory, "snapshot");
-    }
-
     private Path getStagedDirectory(NodeConfig node) {
-        return stagingDirectory.resolve("nodes").resolve(node.id());
+        return staging.resolvePath("nodes").resolve(node.id());
     }
 
     private List<NodeConfig> listNodes(Set<String> sites) {

@@ -29,9 +29,6 @@ class RestoredTokensEndToEndTest {
     void startCluster(@TempDir Path temporaryDirectory) throws IOException {
         directory = temporaryDirectory;
         cluster = new InProcessCluster(directory.resolve("cluster"));
-        // A site can be restored once each of its logs has its first snapshot in the archive.
-        await().atMost(InProcessCluster.TIMEOUT)
-                .until(() -> cluster.runCli("archive status").exitStatus() == 0);
     }
 
     @AfterAll

@@ -94,8 +94,7 @@ class TopologyEndToEndTest {
 
     @Test
     void reachesARegionAtItsNewAddress() throws IOException {
-        await().atMost(InProcessCluster.TIMEOUT)
-                .until(() -> cluster.runCli("archive status").exitStatus() == 0);
+
         cluster.stopSite("north");
         NodeConfig lost = cluster.config.getNode("north-1");
         var moved = new NodeConfig(

@@ -59,7 +59,11 @@ public final class CenterRecovery {
         mergeSets();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
-        inputs.cells().keySet().forEach(this::fenceCell);
+        // A cell that the center has yet to register gets a later epoch then.
+        inputs.cells().keySet().stream()
+                .filter(center.getCells().getRegions()::contains)
+                .toList()
+                .forEach(this::fenceCell);
         if (inputs.isBackup()) {
             skipResultVersions();
         }

@@ -47,6 +47,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private final ResultState results;
     private final RetentionPins pins;
     private final Supplier<ArchivedSegments> archive;
+    private volatile boolean isArchiveMarked;
     private final ReadingOutbox outbox = new ReadingOutbox();
     private final RegisterTable registers = new RegisterTable();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
@@ -96,6 +97,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 outbox.expireBatches(entry.getExpireBeforeMillis());
             }
             case ARCHIVE_PARTITION -> devices.archivePartition(index, entry.getArchivePartition());
+            case MARK_ARCHIVE -> isArchiveMarked = true;
             case REMOVE_ARCHIVED_PARTITION ->
                 devices.archivedPartitions.removePartition(entry.getRemoveArchivedPartition());
             case STAGE_PREMISES -> premises.stageBatch(index, entry.getStagePremises());
@@ -126,6 +128,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         var state = ReadingsSnapshot.newBuilder()
                 .setFormatVersion(SNAPSHOT_VERSION)
                 .setIntervalSeconds(grid.getIntervalSeconds())
+                .setIsArchiveMarked(isArchiveMarked)
                 .addAllCorrections(listCorrections())
                 .addAllOutboxBatches(outbox.listBatches());
         devices.captureState(state);
@@ -154,6 +157,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                             SNAPSHOT_VERSION,
                             grid.getIntervalSeconds()));
         }
+        isArchiveMarked = state.getIsArchiveMarked();
         registers.restoreRegisters(state.getRegistersList());
         outbox.restoreBatches(state.getOutboxBatchesList());
         synchronized (correctionsByRequestId) {
@@ -199,6 +203,17 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return pins.isPinned(
                 grid.getStartMillis(grid.getFirstInterval(partition)),
                 grid.getStartMillis(grid.getFirstInterval(partition + 1)));
+    }
+
+    public OldReadings listOldReadings() {
+        ReadingsSnapshot.Builder state = ReadingsSnapshot.newBuilder().setIsArchiveMarked(isArchiveMarked);
+        devices.captureState(state);
+        premises.series.captureState(state.getPremisesBuilder());
+        return OldReadings.listFiles(state);
+    }
+
+    boolean isArchiveMarked() {
+        return isArchiveMarked;
     }
 
     StoredSeries getDeviceSeries() {

@@ -1,13 +1,14 @@
 package io.gridshed.server.archive;
 
 import io.gridshed.archive.DamagedArchiveException;
+import io.gridshed.archive.FileArchive;
 import io.gridshed.archive.LogArchive;
-import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.ArchiveStatus;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.http.Route;
@@ -32,13 +33,15 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
         return new LogArchive(store, secrets.readArchiveSecrets(site), site, log.getLogName());
     }
 
-    /** @param verifiesObjects whether to read and authenticate every object that a restore needs */
-    public ArchiveStatus readStatus(TimeSource clock, boolean verifiesObjects) {
+    public FileArchive openFiles(String region) {
+        return new FileArchive(store, secrets.readArchiveSecrets(region), region);
+    }
+
+    public ArchiveStatus readStatus(TimeSource clock) {
         return new ArchiveStatus(config.getSiteNames().stream()
                 .flatMap(site -> listLogs(site).stream().map(log -> Map.entry(site, log)))
                 .gather(Gatherers.mapConcurrent(
-                        config.getSiteNames().size() * 2,
-                        log -> readLogStatus(log.getKey(), log.getValue(), clock, verifiesObjects)))
+                        config.getSiteNames().size() * 2, log -> readLogStatus(log.getKey(), log.getValue(), clock)))
                 .toList());
     }
 
@@ -48,24 +51,33 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
                         ArchiveStatus.PATH,
                         Permission.READ_MONITORING,
                         "Show what the archive holds of each log")
-                .respondWithJson(ArchiveStatus.class, _ -> readStatus(clock, /* verifiesObjects= */ false));
+                .respondWithJson(ArchiveStatus.class, _ -> readStatus(clock));
     }
 
-    private ArchiveStatus.Log readLogStatus(String site, LogKind log, TimeSource clock, boolean verifiesObjects) {
-        LogArchive archive = openLog(site, log);
+    private ArchiveStatus.Log readLogStatus(String site, LogKind log, TimeSource clock) {
         try {
-            ArchiveHead head = archive.readHead();
+            if (!hasSecrets(site)) {
+                return new LogArchive(store, List.of(), site, log.getLogName())
+                        .findLastWriteTime()
+                        .map(time -> new ArchiveStatus.Log(
+                                site,
+                                log.getLogName(),
+                                classifyAge(time.toEpochMilli(), clock),
+                                time,
+                                null,
+                                null,
+                                null,
+                                null))
+                        .orElse(describeFailure(site, log, ArchiveStatus.State.EMPTY, null));
+            }
+            ArchiveHead head = openLog(site, log).readHead();
             if (head.getSequence() == 0) {
                 return describeFailure(site, log, ArchiveStatus.State.EMPTY, null);
-            }
-            boolean isCurrent = clock.getEpochMillis() - head.getTimeMillis() <= MAX_CURRENT_AGE.toMillis();
-            if (verifiesObjects) {
-                LogRestorer.openArchive(archive).verifyArchive();
             }
             return new ArchiveStatus.Log(
                     site,
                     log.getLogName(),
-                    isCurrent ? ArchiveStatus.State.CURRENT : ArchiveStatus.State.STALE,
+                    classifyAge(head.getTimeMillis(), clock),
                     Instant.ofEpochMilli(head.getTimeMillis()),
                     head.getPosition().getIndex(),
                     Instant.ofEpochMilli(head.getSnapshotMillis()),
@@ -76,6 +88,21 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
         } catch (IOException e) {
             return describeFailure(site, log, ArchiveStatus.State.UNREACHABLE, e.toString());
         }
+    }
+
+    /** A node's bundle has only those of its own site. */
+    private boolean hasSecrets(String site) {
+        try {
+            return !secrets.readArchiveSecrets(site).isEmpty();
+        } catch (InvalidInputException _) {
+            return false;
+        }
+    }
+
+    private static ArchiveStatus.State classifyAge(long writtenMillis, TimeSource clock) {
+        return clock.getEpochMillis() - writtenMillis <= MAX_CURRENT_AGE.toMillis()
+                ? ArchiveStatus.State.CURRENT
+                : ArchiveStatus.State.STALE;
     }
 
     private static ArchiveStatus.Log describeFailure(

@@ -8,8 +8,10 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -22,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +62,17 @@ public final class SnapshotArchives {
             }
             return Long.parseLong(Files.readString(zip.getPath(INDEX_ENTRY)));
         }
+    }
+
+    /** Returns the content of the file at {@code path} of the snapshot in {@code archive}, if it has one. */
+    public static Optional<byte[]> readFile(InputStream archive, String path) throws IOException {
+        var zip = new ZipInputStream(new BufferedInputStream(archive, 1 << 16));
+        for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+            if (entry.getName().equals(DATA_PREFIX + path)) {
+                return Optional.of(zip.readAllBytes());
+            }
+        }
+        return Optional.empty();
     }
 
     Route createRoute() {

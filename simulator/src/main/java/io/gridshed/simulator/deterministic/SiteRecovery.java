@@ -68,9 +68,7 @@ final class SiteRecovery extends RequestSource {
     void loseSites() {
         String site = chooseSite(0.6);
         isEnrolled |= SimulatedCluster.REGIONS.stream()
-                .allMatch(region -> cluster.getCellState(region).getRegistry().getDeviceCount() >= homes.size() / 2
-                        && openArchive(region, LogKind.READINGS).getHead().getSequence() > 0
-                        && openArchive(region, LogKind.CONTROL).getHead().getSequence() > 0);
+                .allMatch(region -> cluster.getCellState(region).getRegistry().getDeviceCount() >= homes.size() / 2);
         if (!lostSites.isEmpty() || !isEnrolled) {
             return;
         }
@@ -222,7 +220,9 @@ final class SiteRecovery extends RequestSource {
 
     private LogRestorer replayArchive(String site, LogKind kind, StateMachine stateMachine) {
         LogRestorer archive = openArchive(site, kind);
-        getLog(site, kind).writeSnapshot(directory -> archive.replayArchive(stateMachine, directory));
+        if (!archive.isEmpty()) {
+            getLog(site, kind).writeSnapshot(directory -> archive.replayArchive(stateMachine, directory));
+        }
         return archive;
     }
 

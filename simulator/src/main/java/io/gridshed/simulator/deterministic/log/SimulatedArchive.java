@@ -6,6 +6,7 @@ import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,11 @@ public final class SimulatedArchive implements ObjectStore {
     }
 
     @Override
+    public Instant readCreationTime(String key) throws IOException {
+        throw new IOException("The simulated archive has no clock");
+    }
+
+    @Override
     public void deleteObject(String key) {
         objects.remove(key);
     }
@@ -91,6 +97,11 @@ public final class SimulatedArchive implements ObjectStore {
         @Override
         public List<String> listNames(String directory, String afterName) throws IOException {
             return callStore(() -> SimulatedArchive.this.listNames(directory, afterName));
+        }
+
+        @Override
+        public Instant readCreationTime(String key) throws IOException {
+            return SimulatedArchive.this.readCreationTime(key);
         }
 
         @Override

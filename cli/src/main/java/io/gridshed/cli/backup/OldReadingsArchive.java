@@ -1,0 +1,139 @@
+package io.gridshed.cli.backup;
+
+import io.gridshed.archive.DamagedArchiveException;
+import io.gridshed.archive.FileArchive;
+import io.gridshed.archive.LogRestorer;
+import io.gridshed.archive.ObjectReader;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.region.readings.OldReadings;
+import io.gridshed.server.archive.ArchiveLocations;
+import io.gridshed.server.archive.ClusterArchive;
+import io.gridshed.server.node.LogKind;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** Verifies the {@link OldReadings} at the configured location, and copies them out of it and into it. */
+record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, PrintWriter progress)
+        implements AutoCloseable {
+    static final ObjectReader NO_SOURCE = _ -> Optional.empty();
+
+    static OldReadingsArchive openArchive(ClusterDirectory cluster, PrintWriter progress) throws IOException {
+        ClusterConfig config = cluster.readConfig();
+        return new OldReadingsArchive(
+                cluster,
+                new ClusterArchive(
+                        ArchiveLocations.openStore(config, cluster.getSecrets()), config, cluster.getSecrets()),
+                progress);
+    }
+
+    /** Replays the region's archived readings log, as a restore would. */
+    OldReadings listOldReadings(String region) throws IOException {
+        LogRestorer log = LogRestorer.openArchive(archive.openLog(region, LogKind.READINGS));
+        try (var staging = new StagingDirectory(Files.createTempDirectory(cluster.resolvePath(""), "replay-staging"))) {
+            return staging.callWithReadings(archive.config().readingIntervalS(), readings -> {
+                log.replayArchive(readings, staging.createDirectory());
+                return readings.listOldReadings();
+            });
+        }
+    }
+
+    /** Reads every chunk, and replaces the missing and corrupt ones. Returns the defect of each file that {@code source} lacks too. */
+    List<String> repairFiles(String region, OldReadings oldReadings, ObjectReader source) throws IOException {
+        FileArchive files = archive.openFiles(region);
+        List<String> defects = new ArrayList<>();
+        for (FileArchive.StoredFile file : oldReadings.files()) {
+            try {
+                files.repairFile(file, source);
+            } catch (DamagedArchiveException e) {
+                defects.add(e.getMessage());
+            }
+        }
+        return defects;
+    }
+
+    /** As {@link #repairFiles}, from a backup. */
+    List<String> repairFromBackup(String region, OldReadings oldReadings, Path backupDirectory) throws IOException {
+        Path file = BackupManifest.getOldReadingsFile(backupDirectory, region);
+        if (!Files.exists(file)) {
+            return repairFiles(region, oldReadings, NO_SOURCE);
+        }
+        try (FileSystem zip = FileSystems.newFileSystem(file)) {
+            return repairFiles(
+                    region,
+                    oldReadings,
+                    key -> Files.exists(zip.getPath(key))
+                            ? Optional.of(Files.readAllBytes(zip.getPath(key)))
+                            : Optional.empty());
+        }
+    }
+
+    /** Completes the restore of a backup, whose logs may already be running. */
+    void restoreFiles(String region, OldReadings oldReadings, Path backupDirectory) throws IOException {
+        if (!oldReadings.files().isEmpty()) {
+            progress.printf(
+                    "Checking the old readings of %s. If this is interrupted, start the nodes and run 'gridshed archive adopt --from %s'.%n",
+                    region, backupDirectory);
+        }
+        List<String> defects = repairFromBackup(region, oldReadings, backupDirectory);
+        if (!defects.isEmpty()) {
+            progress.println(describeDefects(region, defects));
+        }
+        archive.openFiles(region).createMarker();
+    }
+
+    /** Writes the objects, which stay encrypted, to the new {@code zipFile}. Returns the number of files that it could not read. */
+    int exportFiles(String region, OldReadings oldReadings, Path zipFile) throws IOException {
+        progress.println("Reading the old readings of " + region);
+        FileArchive files = archive.openFiles(region);
+        int missingCount = oldReadings.files().size();
+        try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(zipFile)))) {
+            zip.setLevel(Deflater.NO_COMPRESSION);
+            for (FileArchive.StoredFile file : oldReadings.files()) {
+                try {
+                    files.exportFile(file, (key, content) -> writeEntry(zip, key, content));
+                    missingCount--;
+                } catch (DamagedArchiveException e) {
+                    progress.println(e.getMessage());
+                } catch (IOException e) {
+                    // Each further file would wait for its own timeout.
+                    progress.println("Cannot read the archive: " + e.getMessage());
+                    break;
+                }
+            }
+        }
+        return missingCount;
+    }
+
+    static String describeDefects(String region, List<String> defects) {
+        return "file_count=%d of the old readings of site=%s are unreadable, first: %s. Run 'gridshed archive adopt --from' with the earlier location, a copy or a backup."
+                .formatted(defects.size(), region, defects.getFirst());
+    }
+
+    @Override
+    public void close() {
+        archive.store().close();
+    }
+
+    /** A failure of the backup's own disk ends the backup. */
+    private static void writeEntry(ZipOutputStream zip, String key, byte[] content) {
+        try {
+            zip.putNextEntry(new ZipEntry(key));
+            zip.write(content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.gridshed.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.replication.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore uses whatever the archive and the backup hold, and loses nothing of it unless the operator says so. */
+class RestoreSourceEndToEndTest {
+    @TempDir
+    private Path directory;
+
+    private InProcessCluster cluster;
+    private Path archive;
+    private Path backup;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new InProcessCluster(directory.resolve("cluster"), List.of("north"), 300);
+        archive = cluster.directory.resolvePath("archive");
+        backup = directory.resolve("backup");
+        runCommand(
+                "device import",
+                Files.writeString(
+                        directory.resolve("devices.csv"),
+                        "device_id,region,device_type,rated_kw\nd1,north,battery,5\n"));
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north/readings", "north"})
+    void restoresARegionWhoseLogsAreNotAllArchived(String missingDirectory) throws IOException {
+        runCommand("device exempt d1 --reason oxygen");
+        eraseSite("north");
+        DurableFiles.deleteTree(archive.resolve(missingDirectory));
+
+        assertThat(runCommand("archive restore --site north")).contains("no record of north/readings");
+
+        rebuildNorth();
+        assertThat(cluster.runForJson("region status")
+                        .at("/regions/0/exempt_count")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void restoresWhatOnlyTheBackupHas() throws IOException {
+        awaitArchive();
+        Path temporaryFiles = archive.resolve("center/center/records/tmp");
+        Path regionalFiles = archive.resolve("north/control/records/tmp");
+        blockWrites(temporaryFiles);
+        blockWrites(regionalFiles);
+        runCommand("device exempt d1 --reason oxygen");
+        runCommand("backup create", backup);
+        eraseSite("center");
+        eraseSite("north");
+        Files.delete(temporaryFiles);
+        Files.delete(regionalFiles);
+
+        assertThat(runCommand("backup restore", backup)).contains("center/center", "newer than the archive");
+
+        cluster.startSite("center");
+        assertThat(cluster.runForJson("exemption list").findValuesAsText("reason"))
+                .containsExactly("oxygen");
+    }
+
+    @Test
+    void trustsNoEmptyLocationAndRepeatsAnInterruptedRestore() throws IOException {
+        runCommand("backup create", backup);
+        runCommand("region add west");
+        eraseSite("center");
+        eraseSite("north");
+        DurableFiles.deleteTree(cluster.directory.getNodeDirectory("west-1"));
+        DurableFiles.deleteTree(archive);
+
+        assertThat(cluster.runCli("backup restore", backup).err()).contains("Mount it", "--ignore-archive");
+        assertThat(archive).doesNotExist();
+
+        Path obstacle = Files.createFile(
+                Files.createDirectories(archive.resolve("center/center")).resolve("chunks"));
+        assertThat(cluster.runCli("backup restore --ignore-archive", backup).exitStatus())
+                .isOne();
+        Files.delete(obstacle);
+        assertThat(cluster.runCli("archive restore --site center,north,west").err())
+                .contains("only some logs");
+        assertThat(runCommand("backup restore --ignore-archive", backup)).contains("lacks region=west");
+
+        cluster.startSite("center");
+        rebuildNorth();
+        assertThat(cluster.runCli("device show d1").exitStatus()).isZero();
+    }
+
+    private void awaitArchive() {
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> cluster.runCli("archive status").exitStatus() == 0);
+    }
+
+    /** Writes need this directory, and reads do not. */
+    private static void blockWrites(Path temporaryFiles) {
+        await().ignoreExceptionsInstanceOf(IOException.class).untilAsserted(() -> {
+            Files.delete(temporaryFiles);
+            Files.createFile(temporaryFiles);
+        });
+    }
+
+    private void rebuildNorth() throws IOException {
+        cluster.startSite("north");
+        awaitNorthState("needs_rebuild");
+        runCommand("region rebuild north --old-nodes-retired --exemptions-reconciled");
+        awaitNorthState("ready");
+    }
+
+    private void awaitNorthState(String state) {
+        await().atMost(InProcessCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> cluster.runCli("region status --json")
+                        .parseJson()
+                        .at("/regions/0/state")
+                        .asText()
+                        .equals(state));
+    }
+
+    private void eraseSite(String site) throws IOException {
+        cluster.stopSite(site);
+        DurableFiles.deleteTree(cluster.directory.getNodeDirectory(site + "-1"));
+    }
+
+    /** Returns the standard error output. */
+    private String runCommand(String command, Object... moreArguments) {
+        InProcessCluster.Output output = cluster.runCli(command, moreArguments);
+        assertThat(output.exitStatus()).as("%s: %s", command, output).isZero();
+        return output.err();
+    }
+}

@@ -1,0 +1,41 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.archive.FileArchive;
+import io.gridshed.core.readings.proto.ReadingsSnapshot;
+import io.gridshed.core.readings.proto.ReadingsSnapshotOrBuilder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The one list of a region's files that no node holds. Verification, backups, restores and a change of location all use it.
+ *
+ * @param files those of the unexpired partitions, of devices and of premises meters
+ * @param isArchiveMarked whether a location has got the site's marker
+ */
+public record OldReadings(List<FileArchive.StoredFile> files, boolean isArchiveMarked) {
+    /** @param stateFile the content of a readings snapshot's file {@code state} */
+    public static OldReadings parseSnapshot(byte[] stateFile) throws IOException {
+        return listFiles(ReadingsSnapshot.parseFrom(stateFile));
+    }
+
+    static OldReadings listFiles(ReadingsSnapshotOrBuilder state) {
+        return new OldReadings(
+                Stream.concat(streamFiles("partitions", state), streamFiles("premises-partitions", state.getPremises()))
+                        .distinct()
+                        .toList(),
+                state.getIsArchiveMarked());
+    }
+
+    private static Stream<FileArchive.StoredFile> streamFiles(String directoryName, ReadingsSnapshotOrBuilder series) {
+        Set<Long> expiredPartitions = Set.copyOf(series.getExpiredPartitionsList());
+        return series.getArchivedPartitionsList().stream()
+                .filter(archived -> !expiredPartitions.contains(archived.getPartition()))
+                .flatMap(archived -> archived.getSegmentsList().stream()
+                        .map(segment -> new FileArchive.StoredFile(
+                                directoryName + "/" + archived.getPartition(),
+                                segment.getKey(),
+                                segment.getSizeBytes())));
+    }
+}
