@@ -10,8 +10,10 @@ import io.gridshed.archive.proto.ArchivedChunk;
 import io.gridshed.archive.proto.ArchivedEntry;
 import io.gridshed.archive.proto.ArchivedFile;
 import io.gridshed.archive.proto.ArchivedSnapshot;
+import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.StoredFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -191,6 +193,19 @@ public final class LogRestorer {
                     intactChunkNames.add(chunk.getName());
                 }
             }
+            if (directory != null) {
+                verifyFile(directory.resolve(file.getPath()));
+            }
+        }
+    }
+
+    /** An earlier release archived a node's files unchecked. */
+    private void verifyFile(Path file) throws IOException {
+        try {
+            StoredFiles.verifyFile(file);
+        } catch (CorruptFileException e) {
+            throw new DamagedArchiveException(
+                    "archive=" + archive.getName() + " has a corrupt file: " + e.getMessage());
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.gridshed.archive.proto.ArchivedChunk;
 import io.gridshed.archive.proto.ArchivedFile;
 import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StoredFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -73,6 +74,7 @@ final class SnapshotUploader {
             List<ArchivedChunk> chunks = chunksByFile.get(identity);
             if (chunks == null || !reusableNames.containsAll(Lists.transform(chunks, ArchivedChunk::getName))) {
                 chunks = uploadFile(file, snapshotSequence, namesByHash);
+                StoredFiles.verifyFile(file);
             }
             // A file that was written for this snapshot could share its whole identity with its successor.
             if (identity.modificationTime().compareTo(startTime) < 0) {

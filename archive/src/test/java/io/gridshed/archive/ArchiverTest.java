@@ -24,7 +24,7 @@ class ArchiverTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
-    private static final Duration RESTORE_TIME = Duration.ofSeconds(1_800_000_000);
+    private static final Duration RESTORE_TIME = Duration.ofDays(20_000);
 
     @TempDir
     private Path directory;
