@@ -82,7 +82,7 @@ final class MeterEncoder {
 
         void encodeSeries(HeldSeries series) {
             header.setSeriesCode(series.seriesCode);
-            series.forEachReading(grid.getIntervalSeconds(), this);
+            series.forEachReading(this);
             finishChunk();
         }
 

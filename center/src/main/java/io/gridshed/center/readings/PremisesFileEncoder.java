@@ -35,8 +35,6 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
 
     private static final int METER_OVERHEAD_BYTES = 300;
     private static final double MAX_WATT_HOURS = 1e8;
-    /** Of a file that is sorted by time and has intervals shorter than the grid. */
-    private static final int MAX_OPEN_SUM_COUNT = 250_000;
 
     private static final int KEYS_PER_TASK = 500;
 
@@ -48,6 +46,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     private final MeterRegistry registry;
     private final HomeRegions homeRegions;
     private final PremisesBatches batches;
+    private final ShortValueFile shortValues;
     private final ExecutorService writingThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("premises-writer").factory());
     private final ExecutorService encodingThreads = Executors.newFixedThreadPool(
@@ -58,20 +57,23 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     private CompletableFuture<PremisesFileTotals> encoding =
             CompletableFuture.completedFuture(new PremisesFileTotals());
     private MeterKey selectedKey = new MeterKey("", "");
-    private HeldSeries selectedSeries = new HeldSeries(0);
+    private int selectedCode;
+
+    /** Null until the selected series has a value of the grid. */
+    private @Nullable HeldSeries selectedSeries;
+
     private long selectedRevision;
     private long heldBytes;
-    private long lastLineNumber;
     private long skippedCount;
-
-    private long rejectedCount;
 
     PremisesFileEncoder(
             String fileName,
             ReadingGrid grid,
             MeterRegistry registry,
             HomeRegions homeRegions,
-            PremisesBatches batches) {
+            PremisesBatches batches,
+            ShortValueFile shortValues) {
+        this.shortValues = shortValues;
         this.fileName = fileName;
         this.grid = grid;
         this.registry = registry;
@@ -83,26 +85,16 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     public void selectSeries(MeterKey meter, int seriesCode, long revision) {
         if (heldBytes > (meter.equals(selectedKey) ? 2 : 1) * MAX_HELD_BYTES) {
             Map<MeterKey, List<HeldSeries>> group = takeHeldSeries();
-            retainOpenSums(group);
             encoding = CompletableFuture.supplyAsync(() -> encodeGroup(group), writingThread);
         }
         selectedKey = meter;
         selectedRevision = revision;
-        List<HeldSeries> meterSeries = heldSeries.computeIfAbsent(meter, _ -> new ArrayList<>(2));
-        for (HeldSeries series : meterSeries) {
-            if (series.seriesCode == seriesCode) {
-                selectedSeries = series;
-                return;
-            }
-        }
-        selectedSeries = new HeldSeries(seriesCode);
-        meterSeries.add(selectedSeries);
-        heldBytes += METER_OVERHEAD_BYTES + meter.id().length();
+        selectedCode = seriesCode;
+        selectedSeries = null;
     }
 
     @Override
     public void addValue(long lineNumber, long startSeconds, int seconds, double wattHours, int quality) {
-        lastLineNumber = lineNumber;
         int gridSeconds = grid.getIntervalSeconds();
         int maxSeconds = PremisesGrid.getMaxIntervalCount(grid) * gridSeconds;
         if (seconds < 1
@@ -127,15 +119,21 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
         if (!(Math.abs(value) <= MAX_WATT_HOURS)) {
             throw createError(lineNumber, "the energy of %.0f Wh is out of range".formatted(value));
         }
-        boolean isExport = selectedSeries.seriesCode % Channel.COUNT == Channel.EXPORT.getSeriesCode(0);
+        boolean isExport = selectedCode % Channel.COUNT == Channel.EXPORT.getSeriesCode(0);
         // Rounding to mWh first keeps the binary error of a product from deciding a tie.
-        heldBytes += selectedSeries.addValue(
-                lineNumber,
-                startSeconds,
-                seconds,
-                Math.round(1000 * (isExport ? Math.abs(value) : value)),
-                quality,
-                selectedRevision);
+        long milliwattHours = Math.round(1000 * (isExport ? Math.abs(value) : value));
+        if (seconds >= gridSeconds) {
+            holdValue(lineNumber, startSeconds, seconds, milliwattHours, quality);
+            return;
+        }
+        try {
+            shortValues.addValue(
+                    selectedKey,
+                    selectedCode,
+                    new ShortValue(lineNumber, startSeconds, seconds, milliwattHours, quality, selectedRevision));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
@@ -145,17 +143,30 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
 
     @Override
     public void rejectValue(String problem) {
-        rejectedCount++;
+        fileTotals.rejectedCount++;
         fileTotals.addProblem(() -> problem);
     }
 
     /** Call it after the last value. */
-    void finishFile() {
+    void finishFile() throws IOException {
+        var summer = new ShortValueSummer(fileName, grid.getIntervalSeconds(), fileTotals);
+        for (int index = 0; index < ShortValueFile.PARTITION_COUNT; index++) {
+            shortValues
+                    .readPartition(index)
+                    .forEach((series, values) -> summer.sumValues(values, sum -> {
+                        selectSeries(series.meter(), series.seriesCode(), sum.revision());
+                        holdValue(
+                                sum.lineNumber(),
+                                sum.startSeconds(),
+                                sum.seconds(),
+                                sum.milliwattHours(),
+                                sum.quality());
+                    }));
+        }
         fileTotals.addTotals(encodeGroup(takeHeldSeries()));
         if (countReadings() == 0) {
             throw new InvalidInputException(fileName
-                    + ": the file has no reading of active electric energy, apart from missing and skipped ones. Values shorter than "
-                    + grid.getIntervalSeconds() + " s count only where they fill such an interval");
+                    + ": the file has no reading of active electric energy, apart from missing and skipped ones");
         }
     }
 
@@ -171,8 +182,8 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 countReadings(),
                 delivery.getStoredCount(),
                 totals.getCountedCount(),
-                totals.getRepeatedCount(),
-                totals.getConflictCount(),
+                fileTotals.repeatedCount + totals.getRepeatedCount(),
+                fileTotals.conflictCount + totals.getConflictCount(),
                 /* impossibleCount= */ 0,
                 fileTotals.unownedCount,
                 Stream.concat(
@@ -187,7 +198,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 ignoredColumns,
                 new ReadingFileReport.PremisesTotals(
                         totals.getRevisedCount(),
-                        rejectedCount + totals.getRejectedCount(),
+                        fileTotals.rejectedCount + totals.getRejectedCount(),
                         fileTotals.wattHoursByChannel[Channel.IMPORT.getSeriesCode(0)],
                         fileTotals.wattHoursByChannel[Channel.EXPORT.getSeriesCode(0)],
                         fileTotals.wattHoursByChannel[Channel.NET.getSeriesCode(0)]));
@@ -202,7 +213,29 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     private long countReadings() {
         return fileTotals.countByQuality[ValueStatus.ACTUAL]
                 + fileTotals.countByQuality[ValueStatus.ESTIMATED]
-                + rejectedCount;
+                + fileTotals.rejectedCount
+                + fileTotals.repeatedCount
+                + fileTotals.conflictCount;
+    }
+
+    private void holdValue(long lineNumber, long startSeconds, int seconds, long milliwattHours, int quality) {
+        if (selectedSeries == null) {
+            selectedSeries = getHeldSeries();
+        }
+        heldBytes +=
+                selectedSeries.addValue(lineNumber, startSeconds, seconds, milliwattHours, quality, selectedRevision);
+    }
+
+    private HeldSeries getHeldSeries() {
+        List<HeldSeries> meterSeries = heldSeries.computeIfAbsent(selectedKey, _ -> new ArrayList<>(2));
+        for (HeldSeries series : meterSeries) {
+            if (series.seriesCode == selectedCode) {
+                return series;
+            }
+        }
+        meterSeries.add(new HeldSeries(selectedCode));
+        heldBytes += METER_OVERHEAD_BYTES + selectedKey.id().length();
+        return meterSeries.getLast();
     }
 
     /** Waits for the previous group, and throws its failure. */
@@ -212,21 +245,6 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
         heldSeries = new LinkedHashMap<>();
         heldBytes = 0;
         return group;
-    }
-
-    /** Moves the values whose sum the following rows may complete to the next group. */
-    private void retainOpenSums(Map<MeterKey, List<HeldSeries>> group) {
-        group.forEach((meter, meterSeries) ->
-                meterSeries.forEach(series -> series.removeOpenSum(grid.getIntervalSeconds())
-                        .ifPresent(rest -> heldSeries
-                                .computeIfAbsent(meter, _ -> new ArrayList<>(2))
-                                .add(rest))));
-        if (heldSeries.size() > MAX_OPEN_SUM_COUNT) {
-            throw createError(
-                    lastLineNumber,
-                    "over %d meters have only a part of an interval of %d s so far; sort the file by meter"
-                            .formatted(MAX_OPEN_SUM_COUNT, grid.getIntervalSeconds()));
-        }
     }
 
     private PremisesFileTotals encodeGroup(Map<MeterKey, List<HeldSeries>> group) {

@@ -15,6 +15,11 @@ final class PremisesFileTotals {
     final long[] wattHoursByChannel = new long[Channel.COUNT];
     long unownedCount;
 
+    // Values that are not sent to a region.
+    long rejectedCount;
+    long repeatedCount;
+    long conflictCount;
+
     void addProblem(Supplier<String> problem) {
         if (problems.size() < ReadingFileReport.MAX_PROBLEM_COUNT) {
             problems.add(problem.get());
@@ -26,5 +31,8 @@ final class PremisesFileTotals {
         Arrays.setAll(countByQuality, index -> countByQuality[index] + part.countByQuality[index]);
         Arrays.setAll(wattHoursByChannel, index -> wattHoursByChannel[index] + part.wattHoursByChannel[index]);
         unownedCount += part.unownedCount;
+        rejectedCount += part.rejectedCount;
+        repeatedCount += part.repeatedCount;
+        conflictCount += part.conflictCount;
     }
 }

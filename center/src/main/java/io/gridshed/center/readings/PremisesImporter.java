@@ -32,7 +32,8 @@ record PremisesImporter(NodeContext context, Supplier<CenterState> currentState,
             throws IOException {
         FileUpload.Options options = upload.getOptions();
         CenterState state = currentState.get();
-        try (var batches = new PremisesBatches(context)) {
+        try (var batches = new PremisesBatches(context);
+                var shortValues = new ShortValueFile(options.fileName(), context)) {
             var encoder = new PremisesFileEncoder(
                     options.fileName(),
                     PremisesGrid.createGrid(context.config().readingIntervalS()),
@@ -41,7 +42,8 @@ record PremisesImporter(NodeContext context, Supplier<CenterState> currentState,
                             state.getDirectory(),
                             state.getHomeHistory(),
                             context.config().getRegionNames()),
-                    batches);
+                    batches,
+                    shortValues);
             List<String> ignoredColumns = format.readValues(
                     new ReadingFormat.Source(
                             upload.openBody(), options.fileName(), options.mapping(), options.expectedRowCount()),

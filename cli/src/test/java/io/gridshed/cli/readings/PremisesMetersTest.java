@@ -22,13 +22,17 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -174,10 +178,12 @@ class PremisesMetersTest {
                 .mapToObj(index -> "f,%s,300,10".formatted(start.plusSeconds(300L * index)))
                 .toArray(String[]::new);
 
-        assertThat(cluster.runForJson("readings import", writeReadings(rows))
-                        .get("missing_count")
-                        .asInt())
-                .isEqualTo(3);
+        var output = cluster.runCli("readings import --json", writeReadings(rows));
+
+        JsonNode report = Mappers.JSON.readTree(output.out());
+        assertThat(report.get("missing_count").asInt()).isEqualTo(3);
+        assertThat(report.at("/premises/rejected_count").asInt()).isEqualTo(5);
+        assertThat(output.exitStatus()).isEqualTo(1);
         assertThat(listNetValues("fine")).containsExactly(30);
     }
 
@@ -204,6 +210,46 @@ class PremisesMetersTest {
         assertThat(report.get("missing_count").asInt()).isZero();
         assertThat(report.get("counted_count").asInt()).isEqualTo(2 * meterCount);
         assertThat(listNetValues("sorted-29999")).isNotEmpty().containsOnly(30);
+    }
+
+    /** The file exceeds what the center groups at once. Each value has a revision with half its energy, and every third a duplicate. */
+    @Test
+    void sumsShortIntervalsInAnyOrderByTheirNewestRevision() throws IOException {
+        int meterCount = 20_000;
+        registerMeters(IntStream.range(0, meterCount)
+                .mapToObj("shuffled-%d,shuffled-%<d,a"::formatted)
+                .collect(Collectors.joining("\n")));
+        List<String> rows = new ArrayList<>();
+        for (int index = 0; index < 6 * meterCount; index++) {
+            String key = "shuffled-" + index / 6 + "," + start.plusSeconds(300L * (index % 6)) + ",300,";
+            rows.add(key + "20,actual,1");
+            rows.addAll(Collections.nCopies(index % 3 == 0 ? 2 : 1, key + "10,actual,2"));
+        }
+        Collections.shuffle(rows, new Random(1));
+
+        JsonNode report = cluster.runForJson("readings import", writeFile(HEADER + String.join("\n", rows)));
+
+        assertThat(report.get("counted_count").asInt()).isEqualTo(2 * meterCount);
+        assertThat(report.get("repeated_count").asInt()).isEqualTo(8 * meterCount);
+        assertThat(report.at("/premises/import_wh").asInt()
+                        + report.at("/premises/net_wh").asInt())
+                .isEqualTo(60 * meterCount);
+        assertThat(listNetValues("shuffled-19999")).containsExactly(30, 30);
+    }
+
+    @Test
+    void namesEachShortIntervalThatDoesNotCount() throws IOException {
+        registerMeters("short,short,a");
+        String rows = Stream.of("0,1", "300,1", "300,7", "600,1", "1200,5")
+                .map(row -> row.split(",", -1))
+                .map(row -> "short,%s,300,%s\n".formatted(start.plusSeconds(Long.parseLong(row[0])), row[1]))
+                .collect(Collectors.joining());
+
+        var output = cluster.runCli("readings correct --reason disputed", writeFile(HEADER + rows));
+
+        assertThat(output.exitStatus()).isEqualTo(1);
+        assertThat(output.out()).contains("line 4: ", "line 3", "line 6: ");
+        assertThat(listNetValues("short")).containsExactly(3);
     }
 
     @Test

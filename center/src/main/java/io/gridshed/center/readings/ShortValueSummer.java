@@ -1,0 +1,105 @@
+package io.gridshed.center.readings;
+
+import io.gridshed.core.premises.ValueStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sums the {@link ShortValue}s of a series to intervals of the grid. Each value is part of a sum, or is counted in {@code totals}. */
+record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals totals) {
+    private static final Comparator<ShortValue> BY_RANK =
+            Comparator.comparingLong(ShortValue::revision).thenComparingInt(ShortValue::quality);
+
+    /** @param values all that the file has for one series, in its order. They are sorted. */
+    void sumValues(List<ShortValue> values, Consumer<ShortValue> sumConsumer) {
+        values.sort(Comparator.comparingLong(this::getInterval).thenComparing(BY_RANK.reversed()));
+        List<ShortValue> parts = new ArrayList<>();
+        for (ShortValue value : values) {
+            if (!parts.isEmpty() && getInterval(value) != getInterval(parts.getFirst())) {
+                sumConsumer.accept(sumParts(parts));
+                parts.clear();
+            }
+            ShortValue earlier = findOverlap(parts, value);
+            if (earlier == null) {
+                parts.add(value);
+            } else {
+                countOverlap(earlier, value);
+            }
+        }
+        sumConsumer.accept(sumParts(parts));
+    }
+
+    private void countOverlap(ShortValue kept, ShortValue other) {
+        if (BY_RANK.compare(kept, other) > 0
+                || (kept.seconds() == other.seconds() && kept.milliwattHours() == other.milliwattHours())) {
+            totals.repeatedCount++;
+        } else {
+            totals.conflictCount++;
+            totals.addProblem(() -> "%s, line %d: the interval at %s has another value on line %d, which stays"
+                    .formatted(
+                            fileName,
+                            other.lineNumber(),
+                            Instant.ofEpochSecond(other.startSeconds()),
+                            kept.lineNumber()));
+        }
+    }
+
+    /** The sum is missing unless {@code parts}, which do not overlap, fill their interval with values. */
+    private ShortValue sumParts(List<ShortValue> parts) {
+        long startSeconds = getInterval(parts.getFirst()) * gridSeconds;
+        long lineNumber = Long.MAX_VALUE;
+        long milliwattHours = 0;
+        int seconds = 0;
+        int quality = ValueStatus.ACTUAL;
+        for (ShortValue part : parts) {
+            lineNumber = Math.min(lineNumber, part.lineNumber());
+            milliwattHours += part.milliwattHours();
+            seconds += part.seconds();
+            quality = Math.min(quality, part.quality());
+        }
+        if (seconds == gridSeconds && quality != ValueStatus.MISSING) {
+            return new ShortValue(
+                    lineNumber,
+                    startSeconds,
+                    gridSeconds,
+                    milliwattHours,
+                    quality,
+                    parts.getFirst().revision());
+        }
+        for (ShortValue part : parts) {
+            if (part.quality() != ValueStatus.MISSING) {
+                totals.rejectedCount++;
+                totals.addProblem(() ->
+                        "%s, line %d: the value at %s does not count, because the file lacks a value for the rest of the %d s from %s. Send them in one file"
+                                .formatted(
+                                        fileName,
+                                        part.lineNumber(),
+                                        Instant.ofEpochSecond(part.startSeconds()),
+                                        gridSeconds,
+                                        Instant.ofEpochSecond(startSeconds)));
+            }
+        }
+        long revision = parts.stream()
+                .filter(part -> part.quality() == ValueStatus.MISSING)
+                .mapToLong(ShortValue::revision)
+                .max()
+                .orElse(0);
+        return new ShortValue(lineNumber, startSeconds, gridSeconds, 0, ValueStatus.MISSING, revision);
+    }
+
+    private static @Nullable ShortValue findOverlap(List<ShortValue> parts, ShortValue value) {
+        for (ShortValue part : parts) {
+            if (part.startSeconds() < value.getEndSeconds() && value.startSeconds() < part.getEndSeconds()) {
+                return part;
+            }
+        }
+        return null;
+    }
+
+    private long getInterval(ShortValue value) {
+        return value.startSeconds() / gridSeconds;
+    }
+}
