@@ -37,7 +37,7 @@ The first rule, "two of the lines each have enough separators", looked complete.
 | The quoted separator is a tab, which trimming hid | Look for it before trimming |
 | Quotes move a past date into an empty `until` | A short row may have a quoted separator only in a final note |
 
-Not covered, and not decidable: quotes that join two cells of a row which also has a surplus separator at its end. The result is a valid row. A `pattern` for the identifier catches most.
+Quotes that join two cells of a row with a surplus separator give a valid row, which only [the other rows or the registry](bugs/stray-quotes-with-surplus-separator.md) reveal.
 
 ## Identifiers
 

@@ -80,6 +80,33 @@ class ProtectiveImportTest {
     }
 
     @Test
+    void namesEveryLineThatProtectsNobodyAlsoInAReplay() throws IOException {
+        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,h2");
+        services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d2")));
+        String list = "home_id,device_id,until\nh1,,\n,d2,\nh9,,\n"
+                + IntStream.range(0, 1500)
+                        .mapToObj(number -> "e" + number + ",,2020-01-01\n")
+                        .collect(Collectors.joining());
+        Caller caller = createCaller();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            ExemptionImportReport report = importExemptions(
+                    services, RegistryCluster.createUpload(caller, "list.csv", list, ColumnMapping.EMPTY));
+            assertThat(report.unenrolledLines()).containsExactly(3L, 4L);
+            assertThat(report.expiredLines()).hasSize(1500);
+        }
+    }
+
+    @Test
+    void acceptsAQuotedSeparatorUnlessItsOtherReadingNamesAnEnrolledHome() throws IOException {
+        assertThat(importExemptions(services, "Name,home_id,Account\n\"SMITH,JOHN\",h7,\n")
+                        .newCount())
+                .isEqualTo(1);
+        assertThatThrownBy(() -> importExemptions(services, "Name,home_id,Account\n\"SMITH,h1\",4711,\n"))
+                .hasMessageContainingAll("line 2", "'h1'", "stray");
+    }
+
+    @Test
     void checksTheIdentifiersOfADeviceThatIsEnrolledAgain() throws IOException {
         services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d1")));
         importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,H1");

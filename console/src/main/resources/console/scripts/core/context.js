@@ -34,6 +34,8 @@ const CENTER_PAGE_NAMES = ["new-event", "forecast", "results", "result", "proof"
 export class Context {
   /** @type {{ tone: Tone, text: string, expiryMillis: number, updater?: Refreshable } | undefined} */
   notice;
+  /** @type {Set<{ fileName: string, report: Api.ExemptionImportReport }>} shown until they are dismissed */
+  importWarnings = new Set();
   /** @type {Page | undefined} */
   page;
   /** @type {Set<{ renderDialog(): void, resource?: Refreshable, getSubmission?: () => Submission | undefined }>} */

@@ -1,9 +1,10 @@
 /** @file Checks a medical list, and imports it once the operator has seen its counts. */
 
 import { html } from "../core/dom.js";
-import { formatNames, formatNumber } from "../core/format.js";
+import { formatNumber } from "../core/format.js";
 import { renderCallout, renderProperties } from "../views/components.js";
 import { renderField, renderSelect } from "../views/forms.js";
+import { countUnprotectedLines, renderUnprotectedLines } from "../views/import-warning.js";
 import { openFormDialog } from "./dialog.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -59,10 +60,9 @@ function openReview(context, path, file, check) {
         renderProperties([
           ["New exemptions", formatNumber(check.new_count)],
           ["Already in force", formatNumber(check.unchanged_count)],
-          ["Not enrolled yet", formatNames("line", check.unenrolled_lines.map(String))],
-          ["Skipped as expired", formatNames("line", check.expired_lines.map(String))],
           ["Ignored columns", check.ignored_columns.join(", ")],
         ]),
+        renderUnprotectedLines(file.name, check),
       ),
     onSubmit: async () => {
       /** @type {Api.ExemptionImportReport} */
@@ -72,7 +72,18 @@ function openReview(context, path, file, check) {
       }
       const pendingText =
         report.outcome === "pending" ? ` in ${report.pending_regions.join(", ")}. Delivery continues` : "";
-      context.showNotice(pendingText ? "warning" : "good", `Import of ${file.name}: ${report.outcome}${pendingText}.`);
+      const lineCount = countUnprotectedLines(report);
+      const warningText =
+        lineCount > 0
+          ? ` Lines that name nobody enrolled or have expired: ${formatNumber(lineCount)}. The Exemptions page lists them.`
+          : "";
+      if (lineCount > 0) {
+        context.importWarnings.add({ fileName: file.name, report });
+      }
+      context.showNotice(
+        pendingText || warningText ? "warning" : "good",
+        `Import of ${file.name}: ${report.outcome}${pendingText}.${warningText}`,
+      );
       context.refreshData(true);
       return undefined;
     },

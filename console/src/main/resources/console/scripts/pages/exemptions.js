@@ -15,6 +15,7 @@ import {
   renderTable,
 } from "../views/components.js";
 import { renderSearchForm } from "../views/forms.js";
+import { renderUnprotectedLines } from "../views/import-warning.js";
 import { renderSubjectLinks } from "../views/links.js";
 import { PagedList } from "../views/paged-list.js";
 
@@ -44,6 +45,14 @@ export function createExemptionsPage(context, parameters) {
           context.hasPermission("add_exemptions") &&
             renderButton("Add exemption…", () => openExemptionDialog(context), "primary"),
         ],
+      ),
+      html.div(
+        [...context.importWarnings].map((warning) =>
+          renderUnprotectedLines(warning.fileName, warning.report, () => {
+            context.importWarnings.delete(warning);
+            context.renderConsole();
+          }),
+        ),
       ),
       renderPanel(
         context.isCenter ? "All regions" : `Region ${context.session.site}`,
@@ -88,7 +97,13 @@ export function renderExemptionTable(context, exemptions, hasSubjects, { search,
  * @param {Context} context
  * @param {Api.Exemption} exemption
  */
-function renderExemptionState({ monitor }, { pending_regions: regions, event_id: eventId }) {
+function renderExemptionState(
+  { monitor },
+  { pending_regions: regions, event_id: eventId, covers_no_device: coversNoDevice },
+) {
+  if (coversNoDevice) {
+    return renderBadge("warning", "Nobody enrolled");
+  }
   if (eventId && monitor.unfinishedEvents.value?.every((event) => event.event_id !== eventId)) {
     return renderBadge("neutral", "Event not running");
   }

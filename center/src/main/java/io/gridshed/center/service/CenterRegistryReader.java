@@ -122,9 +122,11 @@ final class CenterRegistryReader implements RegistryReader {
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
                 record -> RegionViews.describeRestriction(
-                        record.getRestriction(),
                         record,
-                        List.copyOf(pendingRegions.get(record.getRestriction().getRestrictionId()))));
+                        List.copyOf(pendingRegions.get(record.getRestriction().getRestrictionId())),
+                        !directory.hasEnrolledDevice(
+                                record.getRestriction().getHomeIdsList(),
+                                record.getRestriction().getDeviceIdsList())));
     }
 
     /** A removal at one region takes a home out of the restriction, which still covers that home's devices elsewhere. */

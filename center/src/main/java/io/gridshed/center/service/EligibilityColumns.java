@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The columns of a device file that say whether a device may be curtailed. An import stores none, so it must not drop one. */
 final class EligibilityColumns {
@@ -20,6 +22,21 @@ final class EligibilityColumns {
             KnownColumns.matchWords(KnownColumns.TABLE.ambiguousWords());
     private static final Predicate<String> HAS_AMBIGUOUS_NAME_WORD =
             KnownColumns.matchWords(KnownColumns.TABLE.ambiguousNameWords());
+    private static final Predicate<String> HAS_PROTECTIVE_NAME_TERM =
+            KnownColumns.matchSubstrings(KnownColumns.TABLE.protectiveNameTerms());
+    private static final Predicate<String> HAS_AMBIGUOUS_NAME_TERM =
+            KnownColumns.matchSubstrings(KnownColumns.TABLE.ambiguousNameTerms());
+    private static final Predicate<String> HAS_STATUS_TERM =
+            KnownColumns.matchSubstrings(KnownColumns.TABLE.statusTerms());
+    private static final Predicate<String> HAS_INACTIVE_TERM =
+            KnownColumns.matchSubstrings(KnownColumns.TABLE.inactiveTerms());
+
+    /** An item of a list, a label or a customer class, which unlike the same word in a name or an address has no word beside it. */
+    private static final Predicate<String> HAS_MEDICAL_ITEM = Pattern.compile(
+                    "(?is)(^|[|,;:=/(\\[\"'\\r\\n]|\\s-|(\\d|(?<![a-z])res(idential)?)[ _-])\\h*+(medical|critical.?care)"
+                            + "\\h*+($|[|,;:=/()\\]\"'\\r\\n-]|y(es)?\\b)")
+            .asPredicate();
+
     private static final Predicate<String> HAS_UNRELATED_WORD =
             KnownColumns.matchWords(KnownColumns.TABLE.unrelatedWords());
 
@@ -36,17 +53,29 @@ final class EligibilityColumns {
         flagColumns = ImmutableList.copyOf(Iterables.concat(inactiveCodeByColumn.keySet(), exemptFlags));
         for (Column column : reader.listUndeclaredColumns()) {
             boolean isUnrelated = HAS_UNRELATED_WORD.test(column.getName());
-            Predicate<String> isQuestionable =
-                    isUnrelated ? HAS_PROTECTIVE_TERM : HAS_PROTECTIVE_TERM.or(HAS_AMBIGUOUS_WORD);
             // The polarity is unknown, so no value is safe.
-            if (isQuestionable.test(column.getName())
-                    || (!isUnrelated && HAS_AMBIGUOUS_NAME_WORD.test(column.getName()))) {
+            if (HAS_PROTECTIVE_TERM.or(HAS_PROTECTIVE_NAME_TERM).test(column.getName())
+                    || (!isUnrelated && isAmbiguousName(column.getName()))) {
                 throw column.createNameQuestion(
                         "may say that a device must not be curtailed. Its MEANING is then exempt, inactive or active, whichever the value yes stands for",
                         "MEANING");
             }
-            isQuestionableByColumn.put(column, isQuestionable);
+            Predicate<String> isQuestionable =
+                    HAS_PROTECTIVE_TERM.or(isUnrelated ? HAS_MEDICAL_ITEM : HAS_AMBIGUOUS_WORD);
+            isQuestionableByColumn.put(
+                    column,
+                    !isUnrelated && HAS_STATUS_TERM.test(column.getName())
+                            ? isQuestionable
+                                    .or(HAS_INACTIVE_TERM)
+                                    .or(text -> KnownColumns.TABLE.hasResult("active", text, "no"))
+                            : isQuestionable);
         }
+    }
+
+    private static boolean isAmbiguousName(String name) {
+        return HAS_AMBIGUOUS_NAME_TERM.test(name)
+                || Stream.of(name, KnownColumns.removeFlagAffixes(name).replaceFirst("customer$", ""))
+                        .anyMatch(HAS_AMBIGUOUS_WORD.or(HAS_AMBIGUOUS_NAME_WORD));
     }
 
     /** Returns false if the mapping skips the row, and throws if it is inactive otherwise. */

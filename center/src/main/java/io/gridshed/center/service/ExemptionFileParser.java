@@ -1,6 +1,8 @@
 package io.gridshed.center.service;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
@@ -65,11 +67,20 @@ final class ExemptionFileParser {
 
     List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions) throws IOException {
         List<TextRow> rows = new ArrayList<>();
+        ListMultimap<Long, TextRow> otherReadingsByLine = ArrayListMultimap.create();
         while (reader.nextRow()) {
             if (rows.size() == MAX_ROW_COUNT) {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
             rows.add(readRow());
+            reader.forEachOtherReading(() -> otherReadingsByLine.put(
+                    reader.getLineNumber(),
+                    new TextRow(
+                            reader.getLineNumber(),
+                            deviceIds.getRawText(),
+                            homeIds.getRawText(),
+                            "",
+                            ends.getRawText())));
         }
         if (rows.isEmpty()) {
             throw reader.createError("no home or device follows the header");
@@ -84,6 +95,11 @@ final class ExemptionFileParser {
         DateFormat format = dateFormat == null
                 ? DateFormat.inferFormat(Lists.transform(rows, TextRow::end)).orElse(null)
                 : dateFormat;
+        for (TextRow row : rows) {
+            otherReadingsByLine
+                    .get(row.lineNumber())
+                    .forEach(other -> checkOtherReading(row, other, format, directory));
+        }
         Map<String, Optional<Instant>> endsByText = new HashMap<>();
         return rows.stream()
                 .map(row -> createRow(
@@ -114,6 +130,31 @@ final class ExemptionFileParser {
                 homeId,
                 reasons.isEmpty() ? "" : reasons.getFirst().getOptionalText(),
                 ends.getOptionalText());
+    }
+
+    /** Throws if {@code row} is also valid as {@code other}, which protects another enrolled home or device, or the same for longer. */
+    private void checkOtherReading(TextRow row, TextRow other, @Nullable DateFormat format, DeviceDirectory directory) {
+        Instant end = parseEnd(row, format).orElse(Instant.MAX);
+        boolean isLonger;
+        try {
+            isLonger = parseEnd(other, format).orElse(Instant.MAX).isAfter(end);
+        } catch (InvalidInputException _) {
+            // With an invalid end, other cannot be what the source wrote.
+            return;
+        }
+        boolean missesHome = (isLonger || !other.homeId().equals(row.homeId()))
+                && directory.hasEnrolledDevice(List.of(other.homeId()), List.of());
+        boolean missesDevice = (isLonger || !other.deviceId().equals(row.deviceId()))
+                && directory.hasEnrolledDevice(List.of(), List.of(other.deviceId()));
+        if (missesHome || missesDevice) {
+            throw reader.createError(
+                    row.lineNumber(),
+                    "double quotes may join two values: without them, the row protects the enrolled %s='%s'%s. Remove the stray quotes, or the separator between them"
+                            .formatted(
+                                    missesHome ? "home_id" : "device_id",
+                                    missesHome ? other.homeId() : other.deviceId(),
+                                    isLonger ? " for longer" : ""));
+        }
     }
 
     private Optional<Instant> parseEnd(TextRow row, @Nullable DateFormat format) {

@@ -20,7 +20,6 @@ import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.RestrictionRecord;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
@@ -51,7 +50,9 @@ public final class ExemptionImporter {
     private static final int MAX_IN_FLIGHT_COUNT = 64;
 
     private static final int ROWS_PER_PROGRESS_REPORT = 2000;
-    private static final int MAX_LOGGED_LINE_COUNT = 1000;
+
+    /** Two lists of this many line numbers fit a log entry. */
+    private static final int MAX_LOGGED_LINE_COUNT = 150_000;
 
     private final Supplier<List<ZoneId>> listZones;
 
@@ -127,13 +128,6 @@ public final class ExemptionImporter {
         void classifyRows(List<ExemptionFileParser.Row> rows, DeviceDirectory directory) {
             ExistingExemptions existing =
                     findExistingExemptions(Lists.transform(rows, ExemptionFileParser.Row::request));
-            Set<String> unenrolledHomeIds = rows.stream()
-                    .flatMap(row -> row.request().homeIds().stream())
-                    .collect(Collectors.toCollection(HashSet::new));
-            directory.findHomeDevices(List.copyOf(unenrolledHomeIds)).stream()
-                    .filter(index -> !directory.getFinalRegion(index).isEmpty())
-                    .forEach(index ->
-                            unenrolledHomeIds.remove(directory.getRecord(index).getHomeId()));
             Set<ExemptionRequest> seenRequests = new HashSet<>();
             long earliestMillis = replica.getEarliestEpochMillis();
             for (ExemptionFileParser.Row row : rows) {
@@ -143,9 +137,9 @@ public final class ExemptionImporter {
                     expiredLines.add(row.lineNumber());
                     continue;
                 }
-                if (request.homeIds().stream().anyMatch(unenrolledHomeIds::contains)
-                        || request.deviceIds().stream()
-                                .anyMatch(id -> directory.findDeviceIndex(id) == DeviceIdTable.NOT_FOUND)) {
+                if ((!request.homeIds().isEmpty() && !directory.hasEnrolledDevice(request.homeIds(), List.of()))
+                        || (!request.deviceIds().isEmpty()
+                                && !directory.hasEnrolledDevice(List.of(), request.deviceIds()))) {
                     unenrolledLines.add(row.lineNumber());
                 }
                 if (seenRequests.add(request) && !skipIfInForce(request, existing)) {

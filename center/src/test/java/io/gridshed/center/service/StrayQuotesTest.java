@@ -9,6 +9,9 @@ import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.results.ResultVersionChains;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,27 +24,55 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.statistics.Statistics;
 import org.jspecify.annotations.Nullable;
 
-/** Puts one or two double quotes at any positions of medical lists. No home is enrolled, so the registry cannot reveal an error. */
+/** Puts one or two double quotes at any positions of medical lists. */
 class StrayQuotesTest {
     private static final List<String> ID_FORMATS = List.of("H-%d", "40%d", "h-n00%d-b", "%dA", "Elm %d");
     private static final List<String> NOTES =
             List.of("", "oxygen", "14", "Elm St", "\"Doe, J; R|S\tT\"", "\"Flat 2\n14, High St\"", "\"a \"\"b\"\"\"");
     private static final Instant END = Instant.parse("2091-01-01T00:00:00Z");
-    private static final DeviceDirectory DIRECTORY = new CenterState(new ResultVersionChains()).getDirectory();
 
-    private record MedicalList(String text, long rowCount, Set<String> ids) {}
+    private record MedicalList(String text, long rowCount, Set<String> ids, DeviceDirectory directory) {}
+
+    /** The rows that end with a separator beyond the header's columns. */
+    private enum SurplusSeparators {
+        NONE,
+        /** In a list of at least two rows. */
+        ALL_ROWS,
+        /** The file is then valid in both readings, so only here are the homes and devices enrolled. */
+        SOME_ROWS
+    }
 
     @Property(seed = "1", tries = 150)
     void refusesTheFileOrProtectsEveryListedHome(@ForAll long seed) throws IOException {
+        checkEveryPosition(seed, SurplusSeparators.NONE);
+    }
+
+    @Property(seed = "1", tries = 100)
+    void doesSoIfEveryRowHasASurplusSeparator(@ForAll long seed) throws IOException {
+        checkEveryPosition(seed, SurplusSeparators.ALL_ROWS);
+    }
+
+    @Property(seed = "1", tries = 100)
+    void doesSoForEnrolledHomesIfOnlySomeRowsHaveOne(@ForAll long seed) throws IOException {
+        checkEveryPosition(seed, SurplusSeparators.SOME_ROWS);
+    }
+
+    private static void checkEveryPosition(long seed, SurplusSeparators surplus) throws IOException {
         var random = new Random(seed);
-        MedicalList list = createList(random);
-        assertThat(listProtectedIds(list.text, list.rowCount)).as(list.text).isEqualTo(list.ids);
+        MedicalList list = createList(random, surplus);
+        // A row without the separator that others have can be one with joined cells.
+        if (surplus != SurplusSeparators.SOME_ROWS || !list.text.contains("\"")) {
+            assertThat(listProtectedIds(list.text, list.rowCount, list.directory))
+                    .as(list.text)
+                    .isEqualTo(list.ids);
+        }
         for (int position = 0; position <= list.text.length(); position++) {
             var text = new StringBuilder(list.text).insert(position, '"');
             checkFile(text.toString(), list);
@@ -62,7 +93,7 @@ class StrayQuotesTest {
     private static void checkFile(String text, MedicalList list) throws IOException {
         for (Long expectedRowCount : Arrays.asList(null, list.rowCount)) {
             try {
-                assertThat(listProtectedIds(text, expectedRowCount))
+                assertThat(listProtectedIds(text, expectedRowCount, list.directory))
                         .as("expectedRowCount=%s, text=%n%s%noriginal=%n%s", expectedRowCount, text, list.text)
                         .containsAll(list.ids);
                 Statistics.collect("accepted");
@@ -72,18 +103,22 @@ class StrayQuotesTest {
         }
     }
 
-    private static MedicalList createList(Random random) {
+    private static MedicalList createList(Random random, SurplusSeparators surplus) {
         List<String> columns = new ArrayList<>(List.of("home_id"));
         Stream.of("device_id", "reason", "until", "Name", "Certified", "Account")
                 .filter(_ -> random.nextInt(5) < 2)
                 .forEach(columns::add);
         Collections.shuffle(columns, random);
         String separator = chooseElement(List.of(",", ";", "\t", "|"), random);
+        if (columns.size() == 1 && surplus != SurplusSeparators.NONE) {
+            // A header of one column shows no separator, so any other is refused as part of an identifier.
+            separator = ",";
+        }
         String lineBreak = chooseElement(List.of("\n", "\r\n", "\r"), random);
         var text = new StringBuilder(random.nextInt(4) == 0 ? "Medical list" + lineBreak : "")
                 .append(String.join(separator, columns));
         Set<String> ids = new HashSet<>();
-        int rowCount = 1 + random.nextInt(4);
+        int rowCount = (surplus == SurplusSeparators.ALL_ROWS ? 2 : 1) + random.nextInt(4);
         for (int row = 0; row < rowCount; row++) {
             List<String> cells = new ArrayList<>();
             for (String column : columns) {
@@ -101,16 +136,44 @@ class StrayQuotesTest {
                     ids.add(column + "=" + id);
                 }
             }
+            if (surplus == SurplusSeparators.ALL_ROWS
+                    || (surplus == SurplusSeparators.SOME_ROWS && random.nextBoolean())) {
+                cells.add("");
+            }
             text.append(lineBreak).append(String.join(separator, cells));
         }
-        return new MedicalList(text + (random.nextBoolean() ? lineBreak : ""), rowCount, ids);
+        return new MedicalList(
+                text + (random.nextBoolean() ? lineBreak : ""),
+                rowCount,
+                ids,
+                createDirectory(surplus == SurplusSeparators.SOME_ROWS ? ids : Set.of()));
+    }
+
+    private static DeviceDirectory createDirectory(Set<String> ids) {
+        var state = new CenterState(new ResultVersionChains());
+        DeviceBatch.Builder batch = DeviceBatch.newBuilder().setRegion("north");
+        for (String id : new TreeSet<>(ids)) {
+            String value = id.substring(id.indexOf('=') + 1);
+            DeviceRecord.Builder device = DeviceRecord.newBuilder().setRatedWatts(1000);
+            batch.addDevices(
+                    id.startsWith("home_id")
+                            ? device.setDeviceId("of-" + value).setHomeId(value)
+                            : device.setDeviceId(value));
+        }
+        state.applyEntry(CenterEntry.newBuilder()
+                .setFormatVersion(CenterState.FORMAT.currentVersion())
+                .addRegions("north")
+                .setImportDevices(batch)
+                .build());
+        return state.getDirectory();
     }
 
     private static String chooseElement(List<String> elements, Random random) {
         return elements.get(random.nextInt(elements.size()));
     }
 
-    private static Set<String> listProtectedIds(String text, @Nullable Long expectedRowCount) throws IOException {
+    private static Set<String> listProtectedIds(String text, @Nullable Long expectedRowCount, DeviceDirectory directory)
+            throws IOException {
         Set<String> ids = new HashSet<>();
         try (var reader = CsvReader.openReader(
                 new ByteArrayInputStream(text.getBytes(UTF_8)),
@@ -119,7 +182,7 @@ class StrayQuotesTest {
                 ColumnMapping.EMPTY,
                 expectedRowCount)) {
             for (var row :
-                    new ExemptionFileParser(reader, List.of(ZoneOffset.UTC)).parseRows(DIRECTORY, Stream.empty())) {
+                    new ExemptionFileParser(reader, List.of(ZoneOffset.UTC)).parseRows(directory, Stream.empty())) {
                 if (!requireNonNullElse(row.request().until(), END).isBefore(END)) {
                     row.request().homeIds().forEach(id -> ids.add("home_id=" + id));
                     row.request().deviceIds().forEach(id -> ids.add("device_id=" + id));

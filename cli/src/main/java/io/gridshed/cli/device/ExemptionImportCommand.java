@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
-import com.google.common.collect.Iterables;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.TextTable;
 import io.gridshed.cli.operator.UploadCommand;
@@ -24,8 +23,6 @@ import picocli.CommandLine.Command;
         footer = "Columns: home_id, device_id or both; optionally reason and until.")
 final class ExemptionImportCommand extends UploadCommand {
     static final String PATH = "/v1/exemption-imports";
-
-    private static final int MAX_LISTED_LINE_COUNT = 20;
 
     @Override
     protected int runCommand(OperatorClient client) throws IOException {
@@ -59,10 +56,6 @@ final class ExemptionImportCommand extends UploadCommand {
     private static @Nullable String describeLines(List<Long> lines) {
         return lines.isEmpty()
                 ? null
-                : "%d, on lines %s%s"
-                        .formatted(
-                                lines.size(),
-                                Joiner.on(", ").join(Iterables.limit(lines, MAX_LISTED_LINE_COUNT)),
-                                lines.size() > MAX_LISTED_LINE_COUNT ? " and more (--json lists all)" : "");
+                : "%d, on lines %s".formatted(lines.size(), Joiner.on(", ").join(lines));
     }
 }

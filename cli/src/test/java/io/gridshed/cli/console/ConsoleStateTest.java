@@ -877,7 +877,7 @@ class ConsoleStateTest {
         tab.awaitText("dialog[open]", "no header with the columns");
         tab.findField("Mapping").selectOption("billing");
         tab.clickButton("Review");
-        tab.awaitText("dialog[open]", "New exemptions1", "Not enrolled yetLine 2", "Ignored columnsPhone");
+        tab.awaitText("dialog[open]", "New exemptions1", "exact ID (1): line 2", "Ignored columnsPhone");
         tab.inspectPage("import-list");
         tab.clickButton("Import");
         tab.awaitText(".notice", "Import of list.csv: acknowledged");
@@ -894,6 +894,28 @@ class ConsoleStateTest {
             tab.searchSection("Audit log", id);
             tab.awaitText("main[data-key*=search] tr:has-text('Correct readings')", "Device " + device.deviceId());
         }
+    }
+
+    @Test
+    void warnsOfEveryLineOfAMedicalListThatProtectsNobody(@TempDir Path directory) throws IOException {
+        var list = new StringBuilder("home_id,reason,until\n");
+        IntStream.range(0, 9).forEach(number -> list.append("U-%d,mistyped,\n".formatted(number)));
+        IntStream.range(0, 7).forEach(number -> list.append("E-%d,ended,2020-01-01\n".formatted(number)));
+        String[] expectedTexts = {"(9): lines 2, 3, 4, 5, 6, 7, 8, 9, 10", "(7): lines 11, 12, 13, 14, 15, 16, 17"};
+        tab.clickLink("Exemptions");
+        tab.clickButton("Import list…");
+        tab.findField("CSV file").setInputFiles(Files.writeString(directory.resolve("typos.csv"), list));
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open] .callout.warning", expectedTexts);
+
+        tab.clickButton("Import");
+
+        tab.awaitText(".notice .warning", "have expired: 16");
+        tab.awaitText("tr:has-text('U-8')", "Nobody enrolled");
+        tab.clickLink("Audit log");
+        tab.clickLink("Exemptions");
+        tab.awaitText("main .callout.warning:has-text('typos.csv')", expectedTexts);
+        tab.inspectPage("import-warning");
     }
 
     @Test

@@ -39,6 +39,11 @@ final class CheckedRows {
     private final Set<String> identifierKeys = new HashSet<>();
     private long rowCount;
     private int minCellCount;
+    private int maxCellCount;
+    private boolean wasLastRowShort;
+
+    /** The shortest row that may have joined cells if it is meant to end with a surplus separator. */
+    private @Nullable CsvRecord suspectRow;
 
     /** In a middle block, the defect of the row at {@link #unreadLineNumber}, which the next block may complete. */
     private @Nullable InvalidInputException deferredDefect;
@@ -147,6 +152,7 @@ final class CheckedRows {
                 checkLines(row);
                 if (row.hasValueFrom(0) && !repeatsHeader(row)) {
                     checkCells(row);
+                    checkSurplusSeparators(row);
                     rowCount++;
                     minCellCount = Math.min(minCellCount, row.cells().size());
                     return row;
@@ -222,6 +228,30 @@ final class CheckedRows {
                         || header.listIndexes("until").contains(index));
     }
 
+    private static boolean hasUnpairedQuote(String cell) {
+        return CharMatcher.is('"').countIn(cell) % 2 != 0;
+    }
+
+    private String describeJoinedCells(CsvRecord row, int expectedCount) {
+        return "the row has %d of %d values, and double quotes may join two. Remove stray quotes, or add the missing '%c'"
+                .formatted(row.cells().size(), expectedCount, header.separator);
+    }
+
+    /** If a source ends its rows with more separators than the header has, joined cells leave a row with a value per column. */
+    private void checkSurplusSeparators(CsvRecord row) {
+        int cellCount = row.cells().size();
+        maxCellCount = Math.max(maxCellCount, cellCount);
+        if (lastIdentifierIndex >= 0
+                && mayHaveJoinedCells(row)
+                && row.cells().getLast().isEmpty()
+                && (suspectRow == null || cellCount < suspectRow.cells().size())) {
+            suspectRow = row;
+        }
+        if (suspectRow != null && suspectRow.cells().size() < maxCellCount) {
+            throw createError(sourceName, suspectRow.lineNumber(), describeJoinedCells(suspectRow, maxCellCount));
+        }
+    }
+
     private void checkCells(CsvRecord row) {
         int cellCount = row.cells().size();
         int columnCount = header.keys.size();
@@ -238,10 +268,14 @@ final class CheckedRows {
                     "the row can be a header, like line %d. Split the file if it has two tables, and otherwise pass --mapping with the right one of {header_line: %<d} and {header_line: %d}"
                             .formatted(header.record.lineNumber(), row.lineNumber());
         } else if (cellCount < columnCount && lastIdentifierIndex >= 0 && mayHaveJoinedCells(row)) {
+            defect = describeJoinedCells(row, columnCount);
+        } else if (wasLastRowShort
+                && lastIdentifierIndex >= 0
+                && row.cells().stream().anyMatch(CheckedRows::hasUnpairedQuote)) {
             defect =
-                    "the row has %d of %d values, and double quotes may join two. Remove stray quotes, or add the missing '%c'"
-                            .formatted(cellCount, columnCount, header.separator);
+                    "the row has an unpaired double quote, and may continue a value of the incomplete row above. Remove the stray quote";
         }
+        wasLastRowShort = cellCount < columnCount;
         if (defect != null) {
             throw createError(sourceName, row.lineNumber(), defect);
         }

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class CsvReader implements Closeable {
+    /** Bounds the work for a row. Joining more values needs as many surplus separators in that row alone. */
+    private static final int MAX_JOINED_COUNT = 4;
+
     private final String sourceName;
     private final CsvHeader header;
     private final CheckedRows rows;
@@ -167,6 +170,32 @@ public final class CsvReader implements Closeable {
         CsvRecord next = rows.readRow();
         row = requireNonNullElse(next, row);
         return next != null;
+    }
+
+    /**
+     * Runs {@code action} on each other row that the current one can be: without the quotes of one cell, and with surplus separators at its
+     * end. The columns have that row's values meanwhile.
+     */
+    public void forEachOtherReading(Runnable action) {
+        CsvRecord original = row;
+        // Only empty values may move beyond the last column.
+        if (original.firstSeparatorIndex() < 0 || original.hasValueFrom(getColumnCount() - 1)) {
+            return;
+        }
+        try {
+            for (int index = original.firstSeparatorIndex();
+                    index < Math.min(original.cells().size(), getColumnCount());
+                    index++) {
+                for (CsvRecord other : original.splitCell(index, header.separator, MAX_JOINED_COUNT)) {
+                    row = other;
+                    if (!other.hasValueFrom(getColumnCount())) {
+                        action.run();
+                    }
+                }
+            }
+        } finally {
+            row = original;
+        }
     }
 
     /** Returns whether the file ends in the current row, before its last column and without a line break. */

@@ -23,7 +23,7 @@ public final class CsvRecordReader {
 
     private final String sourceName;
     private final CsvRecords records;
-    private CsvRecords.CsvRecord record = new CsvRecords.CsvRecord(1, List.of(), List.of(), -1, false);
+    private CsvRecords.CsvRecord record = new CsvRecords.CsvRecord(1, List.of(), List.of(), List.of(), -1, false);
 
     public CsvRecordReader(InputStream input, String sourceName) throws IOException {
         this.sourceName = sourceName;

@@ -10,7 +10,9 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -39,14 +41,43 @@ final class CsvRecords {
     private long recordLineNumber;
 
     /**
+     * @param paddedCells the cells before they were trimmed, if one has the separator in its quotes, and otherwise none
      * @param lines the record's lines without their quotes if it has several, and otherwise none
      * @param firstSeparatorIndex the first cell that has the separator in its quotes, or -1
      * @param isUnterminated whether the record is shorter than the header, and the text ends here without a line break
      */
     record CsvRecord(
-            long lineNumber, List<String> cells, List<String> lines, int firstSeparatorIndex, boolean isUnterminated) {
+            long lineNumber,
+            List<String> cells,
+            List<String> paddedCells,
+            List<String> lines,
+            int firstSeparatorIndex,
+            boolean isUnterminated) {
         String getCell(int index) {
             return index < cells.size() ? cells.get(index) : "";
+        }
+
+        /**
+         * Returns this record with up to {@code maxCount} values taken from the start of the cell at {@code index}, or from its end. The rest
+         * stays one value, since a stray quote can extend a value that is rightly quoted.
+         */
+        List<CsvRecord> splitCell(int index, char separator, int maxCount) {
+            List<String> parts = Splitter.on(separator).splitToList(paddedCells.get(index));
+            List<CsvRecord> records = new ArrayList<>();
+            for (int count = 1; count <= Math.min(maxCount, parts.size() - 1); count++) {
+                for (int joinedIndex : List.of(0, count)) {
+                    List<String> values = new ArrayList<>(parts);
+                    List<String> joinedParts = values.subList(joinedIndex, joinedIndex + parts.size() - count);
+                    String joined = Joiner.on(separator).join(joinedParts);
+                    joinedParts.clear();
+                    values.add(joinedIndex, joined);
+                    List<String> split = new ArrayList<>(cells);
+                    split.remove(index);
+                    split.addAll(index, Lists.transform(values, PADDING::trimFrom));
+                    records.add(new CsvRecord(lineNumber, split, List.of(), lines, -1, isUnterminated));
+                }
+            }
+            return records;
         }
 
         boolean hasValueFrom(int index) {
@@ -107,12 +138,12 @@ final class CsvRecords {
         }
         List<String> lines =
                 hasLineBreak ? List.of(LINE_BREAK.split(Joiner.on(separator).join(cells), -1)) : List.of();
-
+        List<String> paddedCells = firstSeparatorIndex < 0 ? List.of() : List.copyOf(cells);
         if (mayBePadded) {
             cells.replaceAll(PADDING::trimFrom);
         }
         nextLineNumber += Math.max(1, lines.size());
         boolean isUnterminated = cells.size() < headerCellCount && isWithinLine();
-        return new CsvRecord(recordLineNumber, cells, lines, firstSeparatorIndex, isUnterminated);
+        return new CsvRecord(recordLineNumber, cells, paddedCells, lines, firstSeparatorIndex, isUnterminated);
     }
 }

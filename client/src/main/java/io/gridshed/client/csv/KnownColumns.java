@@ -19,13 +19,20 @@ import java.util.stream.Stream;
  *
  * @param protectiveTerms may mark a protection wherever they occur
  * @param ambiguousWords may mark one in a name or value, unless the column's name has one of {@code unrelatedWords}
- * @param ambiguousNameWords the same, in a name alone
+ * @param protectiveNameTerms may mark one wherever they occur in a name
+ * @param ambiguousNameWords as {@code ambiguousWords}, in a name alone
+ * @param ambiguousNameTerms the same, also within a word
+ * @param statusTerms in a name without one of {@code unrelatedWords}, make {@code inactiveTerms} and the inactive values questionable
  */
 public record KnownColumns(
         Map<String, Meaning> meanings,
         List<String> protectiveTerms,
+        List<String> protectiveNameTerms,
         List<String> ambiguousWords,
         List<String> ambiguousNameWords,
+        List<String> ambiguousNameTerms,
+        List<String> statusTerms,
+        List<String> inactiveTerms,
         List<String> unrelatedWords) {
     public static final KnownColumns TABLE = readTable();
 
@@ -51,10 +58,22 @@ public record KnownColumns(
 
     boolean isKnownName(String key, String meaning) {
         Meaning entry = getMeaning(meaning);
-        String stem = entry.isFlag ? FLAG_AFFIXES.matcher(key).replaceAll("") : key;
+        String stem = entry.isFlag ? removeFlagAffixes(key) : key;
         return Stream.concat(Stream.of(meaning), entry.names.stream())
                 .map(CsvHeader::toKey)
                 .anyMatch(name -> name.equals(key) || name.equals(stem));
+    }
+
+    /** Returns whether {@code text} is a known value of {@code meaning} that gives {@code result}. */
+    public boolean hasResult(String meaning, String text, String result) {
+        return result.equalsIgnoreCase(text)
+                || getMeaning(meaning).values.getOrDefault(result, List.of()).stream()
+                        .anyMatch(text::equalsIgnoreCase);
+    }
+
+    /** Returns the letters and digits of {@code name} in lower case, without the affixes of a flag: {@code ISMBLFLAG} gives {@code mbl}. */
+    public static String removeFlagAffixes(String name) {
+        return FLAG_AFFIXES.matcher(CsvHeader.toKey(name)).replaceAll("");
     }
 
     /** Returns whether the column {@code name} may be meant for {@code meaning}. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param deviceIds at most 100 of the devices; absent in a device's status
  * @param site {@code center}, or the region at whose API it was added; absent in a device's status
  * @param pendingRegions the regions in which it is not in effect yet; absent if there are none
+ * @param coversNoDevice true if none of its homes and devices is enrolled; otherwise absent, and always outside the center's list
  */
 public record Exemption(
         String exemptionId,
@@ -26,7 +27,8 @@ public record Exemption(
         @Nullable String principal,
         @Nullable String site,
         @Nullable Instant createdAt,
-        @Nullable List<String> pendingRegions) {
+        @Nullable List<String> pendingRegions,
+        @Nullable Boolean coversNoDevice) {
 
     /** Removes the reasons unless {@code role} may read them. */
     public static List<Exemption> redactAll(List<Exemption> exemptions, Role role) {
@@ -49,6 +51,7 @@ public record Exemption(
                 principal,
                 site,
                 createdAt,
-                pendingRegions);
+                pendingRegions,
+                coversNoDevice);
     }
 }

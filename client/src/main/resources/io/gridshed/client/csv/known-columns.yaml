@@ -95,10 +95,17 @@ meanings:
 protective_terms: [life support, life sustain, life saving, medical baseline, medical need, medical equipment, medical exempt,
   medical priority, oxygen, dialysis, ventilator, cpap, bipap, respirator, nebulizer, electricity dependent,
   electrically dependent, curtail]
+protective_name_terms: [medic, vulnerab, special need, special care, electric dependent, critical care, critical load, critical
+  customer]
 ambiguous_words: [medical, medically, med, mbl, critical care, special needs, vulnerable, exempt, exempted, exemption, inactive,
   unenrolled, disenrolled, deenrolled, not enrolled, ineligible, not eligible, deactivated, suspended, terminated, withdrawn,
   cancelled, canceled, opt out, opted out, move out, moved out, vacant, deceased]
-ambiguous_name_words: [lse, psr, dme, critical, essential, sensitive, protected, priority load, priority customer, priority service,
-  do not, exclude, excluded, active, enrolled, eligible, eligibility, participant, participating, opt in, opted in, consent]
+ambiguous_name_words: [lse, psr, dme, med base, med baseline, med alert, med cert, active, participant, participating, opt in, opted
+  in, consent]
+ambiguous_name_terms: [critical, essential, sensitive, protected, priority load, priority customer, priority care, priority service,
+  exempt, opt out, opted out, do not, exclu, enrolled, eligib]
+status_terms: [status, enrol, is active, opt in, opted in, participation]
+inactive_terms: [un enrol, de enrol, dis enrol, not enrol, in activ, de activ, not activ, in eligib, not eligib, cancel, suspend,
+  terminat, withdr, exempt, medic, opting out]
 unrelated_words: [address, street, city, paperless, autopay, budget billing, rebate, tax, do not call, email, sms, mail, marketing,
-  newsletter, firmware, active power, critical peak, work order, relay, fault]
+  newsletter, firmware, active power, critical peak, work order, relay, fault, wi fi, connection, signal]

@@ -121,6 +121,12 @@ public final class DeviceDirectory {
         return table.findHomeDevices(homeIds);
     }
 
+    /** Returns whether one of {@code deviceIds}, or a device of one of {@code homeIds}, is enrolled and not being removed. */
+    public boolean hasEnrolledDevice(Collection<String> homeIds, Collection<String> deviceIds) {
+        return RoaringBitmap.or(findHomeDevices(homeIds), findDevices(deviceIds)).stream()
+                .anyMatch(index -> !getFinalRegion(index).isEmpty());
+    }
+
     /** Returns {@code homeIds}, followed by their other enrolled spellings. Call it without the state's lock. */
     public List<String> listHomeSpellings(List<String> homeIds) {
         return table.listHomeSpellings(homeIds);

@@ -135,8 +135,7 @@ final class LocalRegistryReader implements RegistryReader {
             isMatch = filter.test(part.build());
         }
         return isMatch
-                ? Optional.of(
-                        RegionViews.describeRestriction(listedPart, namedDevices.getCardinality(), null, List.of()))
+                ? Optional.of(RegionViews.describeRestriction(listedPart, namedDevices.getCardinality()))
                 : Optional.empty();
     }
 }

@@ -185,15 +185,25 @@ public final class RegionViews {
                 status == null ? null : describeLiveState(status));
     }
 
-    /** @param origin the center's record, or null for a restriction as a region knows it */
+    /** Describes a restriction as the center knows it. */
     public static Exemption describeRestriction(
-            Restriction restriction, @Nullable RestrictionRecord origin, List<String> pendingRegions) {
-        return describeRestriction(restriction, restriction.getDeviceIdsCount(), origin, pendingRegions);
+            RestrictionRecord origin, List<String> pendingRegions, boolean coversNoDevice) {
+        Restriction restriction = origin.getRestriction();
+        return describeRestriction(
+                restriction, restriction.getDeviceIdsCount(), origin, pendingRegions, coversNoDevice);
     }
 
-    /** {@code restriction} needs only the first {@link #MAX_LISTED_ID_COUNT} of its {@code deviceCount} devices. */
-    public static Exemption describeRestriction(
-            Restriction restriction, int deviceCount, @Nullable RestrictionRecord origin, List<String> pendingRegions) {
+    /** Describes a region's {@code restriction}, which needs only the first {@link #MAX_LISTED_ID_COUNT} of its {@code deviceCount} devices. */
+    public static Exemption describeRestriction(Restriction restriction, int deviceCount) {
+        return describeRestriction(restriction, deviceCount, null, List.of(), /* coversNoDevice= */ false);
+    }
+
+    private static Exemption describeRestriction(
+            Restriction restriction,
+            int deviceCount,
+            @Nullable RestrictionRecord origin,
+            List<String> pendingRegions,
+            boolean coversNoDevice) {
         boolean hasIds = deviceCount + restriction.getHomeIdsCount() > 0;
         return new Exemption(
                 restriction.getRestrictionId(),
@@ -214,7 +224,8 @@ public final class RegionViews {
                 origin == null ? null : origin.getPrincipal(),
                 origin == null ? null : origin.getSite(),
                 origin == null ? null : toInstant(origin.getCreatedMillis()),
-                nullIfEmpty(pendingRegions));
+                nullIfEmpty(pendingRegions),
+                coversNoDevice ? true : null);
     }
 
     /** The identifier follows from {@code site} and {@code requestId}. */
@@ -259,7 +270,7 @@ public final class RegionViews {
                 status.hasPowerWatts() ? status.getPowerWatts() / 1e3 : null,
                 status.getIsOptedOutLocally(),
                 status.getRestrictionsList().stream()
-                        .map(restriction -> describeRestriction(restriction, null, List.of()))
+                        .map(restriction -> describeRestriction(restriction, restriction.getDeviceIdsCount()))
                         .toList(),
                 status.getSeasonEventCount(),
                 status.getCommandsList().stream()
