@@ -39,6 +39,8 @@ public final class Archiver {
     private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
+    private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(10);
+
     /** With this lag, the leader may be unable to reach the archive, so a follower writes. */
     private static final Duration FOLLOWER_WRITE_LAG = Duration.ofSeconds(4);
 
@@ -59,7 +61,7 @@ public final class Archiver {
     private final Lock lock = new ReentrantLock();
 
     private LogArchive.End end = new LogArchive.End(ArchiveHead.getDefaultInstance());
-    private long endReadNanos;
+    private volatile long endReadNanos;
     private long endChangeNanos;
     private boolean isEndStale = true;
     private volatile Finding finding = new Finding(ArchiverState.STARTING, "");
@@ -89,6 +91,7 @@ public final class Archiver {
         this.log = log;
         this.stateMachine = stateMachine;
         this.environment = environment;
+        endReadNanos = environment.ticker().read();
         tail = stateMachine.getTail();
         uploader = new SnapshotUploader(archive);
         scrubber = new RecordScrubber(archive, environment.ticker());
@@ -106,6 +109,11 @@ public final class Archiver {
     /** Returns for how long this replica has had an entry that it has not seen in the archive. */
     public Duration measureLag() {
         return tail.measureLag();
+    }
+
+    /** Returns whether this replica has read the archive lately. Unlike a failed write, a follower notices that as a leader does. */
+    public boolean isReachable() {
+        return !hasElapsed(endReadNanos, REACHABILITY_TIMEOUT);
     }
 
     public boolean isSnapshotDue() {

@@ -88,10 +88,12 @@ class ArchiverTest {
         assertThatThrownBy(() -> leader.runArchiver(MINUTE)).isInstanceOf(IOException.class);
         assertThat(leader.archiver.getFinding().state()).isEqualTo(ArchiverState.UNAVAILABLE);
         assertThat(leader.archiver.measureLag()).isEqualTo(MINUTE);
+        assertThat(leader.archiver.isReachable()).isFalse();
 
         Files.move(moved, store.root(), StandardCopyOption.REPLACE_EXISTING);
         assertThat(leader.runArchiver(SECOND)).isEqualTo(ArchiverState.CURRENT);
         assertThat(leader.archiver.measureLag()).isZero();
+        assertThat(leader.archiver.isReachable()).isTrue();
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
@@ -33,7 +34,7 @@ public final class CenterReplica {
     private final LargeRequestGate largeRequests = new LargeRequestGate();
     private volatile List<String> regions;
     private volatile boolean isLeader;
-    private volatile BiFunction<Decision, Predicate<String>, CompletableFuture<?>> decisionProtector =
+    private volatile BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<?>> decisionProtector =
             (decision, _) -> CompletableFuture.completedFuture(decision);
 
     private CenterReplica(
@@ -119,10 +120,16 @@ public final class CenterReplica {
 
     /** @param regionFilter selects the regions that may get a copy */
     public CompletableFuture<?> protectDecision(Decision decision, Predicate<String> regionFilter) {
-        return decisionProtector.apply(decision, regionFilter);
+        return decisionProtector.apply(
+                DecisionCopy.newBuilder().setDecision(decision).build(), regionFilter);
     }
 
-    public void setDecisionProtector(BiFunction<Decision, Predicate<String>, CompletableFuture<?>> protector) {
+    /** As {@link #protectDecision(Decision)}, with the documents in {@code copy}. */
+    public CompletableFuture<?> protectDocuments(DecisionCopy copy) {
+        return decisionProtector.apply(copy, _ -> true);
+    }
+
+    public void setDecisionProtector(BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<?>> protector) {
         decisionProtector = protector;
     }
 

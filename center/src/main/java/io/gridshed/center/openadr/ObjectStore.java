@@ -6,6 +6,8 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.server.registry.RegionViews;
@@ -84,7 +86,18 @@ final class ObjectStore {
      * @throws ProblemException if the request was refused or its outcome is unknown
      */
     void commitRequest(Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
-        runner.commitRequest(caller, "openadr_" + action, arguments, setOperation);
+        DecisionCopy.Builder copy = DecisionCopy.newBuilder();
+        Decision decision =
+                runner.commitRequest(caller, "openadr_" + action, arguments, setOperation.andThen(operation -> {
+                    OpenAdrObject object = operation.getOpenadrChange().getObject();
+                    if (operation.hasOpenadrChange() && object.getType() != OpenAdrObject.Type.TYPE_REPORT) {
+                        copy.addOpenadrObjects(object);
+                    }
+                }));
+        // The copy of a decision with events has their documents. The center writes its reports again.
+        if (decision.getEventsCount() == 0 && copy.getOpenadrObjectsCount() > 0) {
+            replica.protectDocuments(copy.setDecision(decision).build()).join();
+        }
     }
 
     /** Commits {@code object}, which concerns no dispatch event. */

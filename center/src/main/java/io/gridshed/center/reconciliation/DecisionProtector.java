@@ -2,7 +2,7 @@ package io.gridshed.center.reconciliation;
 
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.DecisionCopies;
-import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.server.task.Signal;
 import java.time.Duration;
@@ -16,11 +16,11 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
 
     private static final Duration COPY_TIMEOUT = Duration.ofMillis(400);
 
-    CompletableFuture<?> protectDecision(Decision decision, Predicate<String> regionFilter) {
+    CompletableFuture<?> protectDecision(DecisionCopy decision, Predicate<String> regionFilter) {
         return CompletableFuture.runAsync(() -> awaitProtection(decision, regionFilter), Thread::startVirtualThread);
     }
 
-    private void awaitProtection(Decision decision, Predicate<String> regionFilter) {
+    private void awaitProtection(DecisionCopy decision, Predicate<String> regionFilter) {
         var stored = new Signal(replica.getWaiter());
         var _ = replica.awaitArchivedAsync(ArchiveScope.APPLIED_ENTRIES).thenRun(stored::notifyWaiter);
         try {

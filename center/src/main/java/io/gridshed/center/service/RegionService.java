@@ -19,12 +19,16 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the health of the regions, and rebuilds a region's cell. */
 public final class RegionService {
+    /** So many fit in one log entry. A cell that has an event's earlier versions can lack only the ones published last. */
+    private static final int MAX_LISTED_RESULT_COUNT = 15_000;
+
     private final NodeContext context;
     private final CenterSettings settings;
     private final CenterReplica replica;
@@ -124,7 +128,11 @@ public final class RegionService {
                 if (status.getLastLocalActionSequence() > mergedSequence) {
                     cell.addAllUnmergedCancels(link.fetchLocalCancels(mergedSequence));
                 }
-                listedResults.forEach(manifest -> cell.putListedResultVersions(manifest.eventId(), manifest.version()));
+                listedResults.stream()
+                        .sorted(Comparator.comparing(RegionalManifest::publishedAt)
+                                .reversed())
+                        .limit(MAX_LISTED_RESULT_COUNT)
+                        .forEach(manifest -> cell.putListedResultVersions(manifest.eventId(), manifest.version()));
             } else {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT,

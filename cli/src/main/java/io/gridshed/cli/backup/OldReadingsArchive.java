@@ -6,7 +6,9 @@ import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectReader;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.region.readings.OldReadings;
+import io.gridshed.region.readings.store.ArchivedSegments;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.node.LogKind;
@@ -53,10 +55,13 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
     /** Reads every chunk, and replaces the missing and corrupt ones. Returns the defect of each file that {@code source} lacks too. */
     List<String> repairFiles(String region, OldReadings oldReadings, ObjectReader source) throws IOException {
         FileArchive files = archive.openFiles(region);
+        var segments =
+                new ArchivedSegments(files, new ReadingGrid(archive.config().readingIntervalS()));
         List<String> defects = new ArrayList<>();
         for (FileArchive.StoredFile file : oldReadings.files()) {
             try {
                 files.repairFile(file, source);
+                segments.verifyBlocks(file);
             } catch (DamagedArchiveException e) {
                 defects.add(e.getMessage());
             }

@@ -68,6 +68,13 @@ public final class ApprovalTable {
                         : decision);
     }
 
+    /** A restored center cannot know whether a request was withdrawn after its archive's end. */
+    void closeOpenRequests() {
+        closeRequests(
+                held -> held.getOverrideReason().isEmpty(),
+                "The center was restored while the request awaited approval. Check the event, and request it again.");
+    }
+
     Decision rejectRequest(String approvalId, String principal) {
         return findOpenRequest(approvalId).isPresent()
                         && closeRequests(

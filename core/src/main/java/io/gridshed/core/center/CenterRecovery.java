@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceRegistry;
@@ -16,6 +17,7 @@ import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.LostResults;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +59,7 @@ public final class CenterRecovery {
         inputs.cells().forEach(this::checkArchiveIsComplete);
         raiseCounters();
         mergeSets();
+        center.getApprovals().closeOpenRequests();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
         // A cell that the center has yet to register gets a later epoch then.
@@ -122,36 +125,44 @@ public final class CenterRecovery {
 
     private void mergeSets() {
         Map<String, Restriction.Builder> restrictions = new LinkedHashMap<>();
-        List<SnapshotPart> otherParts = new ArrayList<>();
+        List<DecisionCopy> copies = new ArrayList<>();
+        Set<String> revokedTokenIds = new LinkedHashSet<>();
         for (RegionStateMachine cell : inputs.cells().values()) {
             cell.captureSnapshot().forEachOrdered(part -> {
                 streamRestrictions(part, cell.getRegistry())
                         .forEach(restriction -> restrictions
                                 .computeIfAbsent(restriction.getRestrictionId(), _ -> Restriction.newBuilder())
                                 .mergeFrom(restriction));
-                if (part.hasRevokedTokenId() || part.hasDecisionCopy()) {
-                    otherParts.add(part);
+                if (part.hasRevokedTokenId()) {
+                    revokedTokenIds.add(part.getRevokedTokenId());
+                } else if (part.hasDecisionCopy()) {
+                    copies.add(DecisionCopies.parseCopy(part.getDecisionCopy()));
                 }
             });
         }
-        restrictions.values().forEach(this::mergeRestriction);
-        inputs.cells().values().stream()
+        List<String> removedIds = inputs.cells().values().stream()
                 .flatMap(RegionStateMachine::streamRemovedRestrictionIds)
-                .forEachOrdered(center.getRestrictions()::recoverRemoval);
-        for (SnapshotPart part : otherParts) {
-            if (part.hasDecisionCopy()) {
-                DecisionCopies.mergeCopy(center, part.getDecisionCopy());
-            } else if (center.getPolicies()
-                    .findToken(part.getRevokedTokenId())
+                .toList();
+        Map<String, String> authors = new HashMap<>();
+        copies.forEach(copy -> authors.putIfAbsent(
+                copy.getDecision().getRestrictionId(), copy.getDecision().getPrincipal()));
+        // The decision may be that of the removal.
+        removedIds.forEach(authors::remove);
+        restrictions.forEach((id, union) -> mergeRestriction(union, authors.getOrDefault(id, PRINCIPAL)));
+        removedIds.forEach(center.getRestrictions()::recoverRemoval);
+        copies.forEach(copy -> DecisionCopies.mergeCopy(center, copy));
+        for (String tokenId : revokedTokenIds) {
+            if (center.getPolicies()
+                    .findToken(tokenId)
                     .filter(TokenRecord::getIsRevoked)
                     .isEmpty()) {
-                center.getPolicies().revokeToken("", part.getRevokedTokenId());
+                center.getPolicies().revokeToken("", tokenId);
             }
         }
     }
 
     /** @param union the parts that the cells hold */
-    private void mergeRestriction(Restriction.Builder union) {
+    private void mergeRestriction(Restriction.Builder union, String principal) {
         if (center.getRestrictions().findRestriction(union.getRestrictionId()).isPresent()) {
             return;
         }
@@ -169,7 +180,7 @@ public final class CenterRecovery {
         center.getRestrictions()
                 .mergeRestriction(
                         CenterState.createRestrictionRecord(
-                                union.build(), PRINCIPAL, CenterState.CENTER_SITE, inputs.nowMillis()),
+                                union.build(), principal, CenterState.CENTER_SITE, inputs.nowMillis()),
                         List.of());
     }
 

@@ -19,7 +19,14 @@ public final class DecisionCopies {
 
     /** Returns the message that gives {@code region} the decision, and the OpenADR documents of its events. */
     public static RegistryChange createMessage(CenterState center, String region, Decision decision) {
-        DecisionCopy.Builder copy = DecisionCopy.newBuilder().setDecision(decision);
+        return createMessage(
+                center, region, DecisionCopy.newBuilder().setDecision(decision).build());
+    }
+
+    /** @param request a decision, with the documents that its request has stored */
+    public static RegistryChange createMessage(CenterState center, String region, DecisionCopy request) {
+        Decision decision = request.getDecision();
+        DecisionCopy.Builder copy = request.toBuilder();
         OpenAdrTable openAdr = center.getOpenAdr();
         for (EventRecord event : decision.getEventsList()) {
             openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, event.getEventId())
@@ -36,9 +43,12 @@ public final class DecisionCopies {
                 .build();
     }
 
+    static DecisionCopy parseCopy(ByteString content) {
+        return parseMessage(DecisionCopy.parser(), content.toByteArray(), "A copy of a decision");
+    }
+
     /** Adds the decision, and takes its events and documents unless the center has newer ones. */
-    static void mergeCopy(CenterState center, ByteString content) {
-        DecisionCopy copy = parseMessage(DecisionCopy.parser(), content.toByteArray(), "A copy of a decision");
+    static void mergeCopy(CenterState center, DecisionCopy copy) {
         if (center.findDecision(copy.getDecision().getRequestId()).isPresent()) {
             return;
         }

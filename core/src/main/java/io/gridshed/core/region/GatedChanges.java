@@ -6,11 +6,12 @@ import io.gridshed.core.region.proto.RegistryChange;
 public final class GatedChanges {
     private GatedChanges() {}
 
-    /** The others add to sets that only grow, which a restored center takes from the cells. */
+    /** The others add to sets that only grow, which a restored center takes from the cells or derives again. */
     public static boolean isGated(RegistryChange change) {
         return !change.hasAddRestriction()
                 && !change.hasRemoveRestrictions()
                 && !change.hasNarrowRestriction()
-                && !change.hasRevokeTokens();
+                && !change.hasRevokeTokens()
+                && !change.hasEndOptOutsEventId();
     }
 }

@@ -67,7 +67,9 @@ final class RegistryChangeApplier {
         if (result.getRejection() == Rejection.REJECTION_NONE
                 && !change.hasAdoptionPart()
                 && !change.hasEarlyCopies()) {
-            data.headerStore.raiseCenterSequence(change.getCenterSequence(), GatedChanges.isGated(change));
+            data.headerStore.raiseCenterSequence(
+                    change.getCenterSequence(),
+                    GatedChanges.isGated(change) || (data.version.isVersion5() && change.hasEndOptOutsEventId()));
         }
         return result;
     }

@@ -104,7 +104,12 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
                     .filter(revision -> revision.logIndex() <= gap.getPrecedingLogIndex()
                             && revision.timeMillis() <= gap.getStartMillis())
                     .toList();
-            if (kept.isEmpty() ? wasKnownAtRebuild : kept.getLast().isOpen()) {
+            // An event that came after a gap's end has lost nothing in it.
+            boolean precedesGapEnd =
+                    gap.getEndMillis() == 0 || event.revisions().getFirst().timeMillis() <= gap.getEndMillis();
+            if (kept.isEmpty()
+                    ? wasKnownAtRebuild && precedesGapEnd
+                    : kept.getLast().isOpen()) {
                 // A restore by an earlier release cancelled a running event at the last logged time, which may precede
                 // the gap.
                 long startMillis = Math.max(

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.ApprovalRule;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.HeldRequest;
 import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
@@ -18,6 +21,7 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.List;
 import java.util.Map;
@@ -351,6 +355,52 @@ class DecisionCopiesTest {
         center.sendEpoch(region);
         center.copyDecisions("north", "south");
         center.deliverAllItems();
+    }
+
+    @Test
+    void reopensNoHeldRequestThatWasCancelled() {
+        center.submitRequest(createHeldRequest());
+        center.archiveCenter();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+
+        restoreCenter();
+
+        assertThat(center.state.getApprovals().listRequests()).isEmpty();
+        assertThat(center.state.getApprovals().findOutcome("A1").orElseThrow().hasRefusal())
+                .isTrue();
+    }
+
+    @Test
+    void recoversTheAuthorOfAnOptOut() {
+        center.importDevices("north", "H1", "d1");
+        center.deliverAllItems();
+        center.archiveCenter();
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder()
+                .setPrincipal("app")
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("R1").addHomeIds("H1")));
+        center.deliverAllItems();
+        center.sendChange("north", DecisionCopies.createMessage(center.state, "north", decision));
+
+        center.restoreCenter();
+
+        assertThat(center.state
+                        .getRestrictions()
+                        .findRestriction("R1")
+                        .orElseThrow()
+                        .getPrincipal())
+                .isEqualTo("app");
+    }
+
+    private static OperatorRequest.Builder createHeldRequest() {
+        return createEventRequest()
+                .setApprovalRule(ApprovalRule.newBuilder()
+                        .setThresholdWatts(1)
+                        .setHeldRequest(HeldRequest.newBuilder()
+                                .setApprovalId("A1")
+                                .setEventId("E1")
+                                .setExpiresMillis(END_MILLIS)));
     }
 
     private void cancelLocally(String region) {

@@ -4,7 +4,9 @@ import static io.gridshed.core.region.RegionFixture.END_MILLIS;
 import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.LostResults;
@@ -83,6 +85,26 @@ class RestoredEventsTest {
         assertThat(lost.streamWindows(List.of(region.getEvent("E1"))))
                 .extracting(EventWindow::startMillis)
                 .containsExactly(LOSS_MILLIS);
+    }
+
+    @Test
+    void givesNoLostPeriodToAnEventThatFollowedTheGap() {
+        rebuildRegion(LOSS_MILLIS + 5 * MINUTE_MILLIS);
+        region.advanceTo(LOSS_MILLIS + 6 * MINUTE_MILLIS);
+        region.startEvent("E2", 1);
+        RegionEvent later = region.getEvent("E2");
+        // A second rebuild records the planned period of every recent event.
+        EarlierResults earlier = EarlierResults.newBuilder()
+                .putPlannedPeriods(
+                        "E2",
+                        TimePeriod.newBuilder()
+                                .setStartMillis(START_MILLIS)
+                                .setEndMillis(END_MILLIS)
+                                .build())
+                .build();
+
+        assertThat(new LostResults(earlier, region.state.getLogGaps(), List.of()).findLostPeriod(later))
+                .isNull();
     }
 
     /** The center orders a device's commands by epoch. */

@@ -3,6 +3,7 @@ package io.gridshed.region.readings;
 import io.gridshed.archive.FileArchive;
 import io.gridshed.core.readings.proto.ReadingsSnapshot;
 import io.gridshed.core.readings.proto.ReadingsSnapshotOrBuilder;
+import io.gridshed.region.readings.store.ArchivedSegments;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * The one list of a region's files that no node holds. Verification, backups, restores and a change of location all use it.
  *
  * @param files those of the unexpired partitions, of devices and of premises meters
- * @param isArchiveMarked whether a location has got the site's marker
+ * @param isArchiveMarked see {@link ArchiveMarker}
  */
 public record OldReadings(List<FileArchive.StoredFile> files, boolean isArchiveMarked) {
     /** @param stateFile the content of a readings snapshot's file {@code state} */
@@ -22,7 +23,9 @@ public record OldReadings(List<FileArchive.StoredFile> files, boolean isArchiveM
 
     static OldReadings listFiles(ReadingsSnapshotOrBuilder state) {
         return new OldReadings(
-                Stream.concat(streamFiles("partitions", state), streamFiles("premises-partitions", state.getPremises()))
+                Stream.concat(
+                                streamFiles(ArchivedSegments.DEVICE_DIRECTORY, state),
+                                streamFiles(ArchivedSegments.PREMISES_DIRECTORY, state.getPremises()))
                         .distinct()
                         .toList(),
                 state.getIsArchiveMarked());
@@ -32,10 +35,6 @@ public record OldReadings(List<FileArchive.StoredFile> files, boolean isArchiveM
         Set<Long> expiredPartitions = Set.copyOf(series.getExpiredPartitionsList());
         return series.getArchivedPartitionsList().stream()
                 .filter(archived -> !expiredPartitions.contains(archived.getPartition()))
-                .flatMap(archived -> archived.getSegmentsList().stream()
-                        .map(segment -> new FileArchive.StoredFile(
-                                directoryName + "/" + archived.getPartition(),
-                                segment.getKey(),
-                                segment.getSizeBytes())));
+                .flatMap(archived -> ArchivedSegments.listFiles(directoryName, archived).stream());
     }
 }

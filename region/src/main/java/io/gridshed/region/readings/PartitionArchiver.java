@@ -1,6 +1,7 @@
 package io.gridshed.region.readings;
 
 import io.gridshed.archive.DamagedArchiveException;
+import io.gridshed.archive.FileArchive;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.proto.ArchivedPartition;
 import io.gridshed.core.readings.proto.ReadingsEntry;
@@ -33,6 +34,7 @@ final class PartitionArchiver {
     private final StoredSeries series;
     private final EntryEncoder entries;
     private final ArchivedSegments segments;
+    private final ArchiveMarker marker;
     private final Path stagingDirectory;
 
     /** Sets the commands of the log for one series. */
@@ -52,11 +54,13 @@ final class PartitionArchiver {
             StoredSeries series,
             EntryEncoder entries,
             ArchivedSegments segments,
+            ArchiveMarker marker,
             Path stagingDirectory) {
         this.log = log;
         this.series = series;
         this.entries = entries;
         this.segments = segments;
+        this.marker = marker;
         this.stagingDirectory = stagingDirectory;
     }
 
@@ -64,6 +68,9 @@ final class PartitionArchiver {
     void archivePartitions(long beforeMillis) {
         ReadingGrid grid = segments.grid();
         try {
+            if (isWriter()) {
+                marker.markFirstLocation();
+            }
             deleteExpiredPartitions();
             for (long partition : series.store.listPartitions()) {
                 if (partition < grid.getPartition(grid.getInterval(beforeMillis))
@@ -115,12 +122,18 @@ final class PartitionArchiver {
             List<Path> files =
                     series.store.linkSegments(partition, lastIndex, Files.createDirectories(stagingDirectory));
             if (!files.isEmpty()) {
+                marker.checkLocation();
+                ArchivedPartition.Builder archived = segments.uploadSegments(partition, files);
+                // A mount can have gone or returned meanwhile.
+                for (FileArchive.StoredFile file :
+                        ArchivedSegments.listFiles(segments.directoryName(), archived.build())) {
+                    segments.archive().verifyFile(file);
+                }
+                marker.checkLocation();
                 appendEntry(entries.setArchival()
                         .apply(
                                 ReadingsStateMachine.createEntry(),
-                                segments.uploadSegments(partition, files)
-                                        .setPrecedingLogIndex(precedingIndex)
-                                        .setLastLogIndex(lastIndex)));
+                                archived.setPrecedingLogIndex(precedingIndex).setLastLogIndex(lastIndex)));
             }
         } finally {
             DurableFiles.deleteTree(stagingDirectory);
@@ -132,6 +145,7 @@ final class PartitionArchiver {
             if (series.changes.isExpired(archived.getPartition()) && isWriter()) {
                 // A restored cell must know of the expiry, and a superseded one must delete nothing.
                 log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
+                marker.checkLocation();
                 segments.deletePartition(archived.getPartition());
                 appendEntry(entries.setRemoval().apply(ReadingsStateMachine.createEntry(), archived.getPartition()));
             }

@@ -77,18 +77,21 @@ public final class RegionReadings implements AutoCloseable {
         log = storage.startLog().apply(stateMachine);
         Path stagingDirectory =
                 context.dataDirectory().resolve("archive-staging").resolve("partitions");
+        var marker = new ArchiveMarker(log, stateMachine, segments.archive());
         archivers = List.of(
                 new PartitionArchiver(
                         log,
                         stateMachine.getDeviceSeries(),
                         PartitionArchiver.EntryEncoder.DEVICES,
                         segments,
+                        marker,
                         stagingDirectory),
                 new PartitionArchiver(
                         log,
                         stateMachine.getPremises().series,
                         PartitionArchiver.EntryEncoder.PREMISES,
                         segments.getPremisesSegments(),
+                        marker,
                         stagingDirectory));
         context.metrics()
                 .gauge(

@@ -256,6 +256,52 @@ class PartitionArchiverTest {
                 .hasSize(1);
     }
 
+    @Test
+    void movesNoReadingToAnEmptyLocationThatTakesThePlaceOfTheArchive() throws IOException {
+        Replica replica = startReplica(null);
+        archiveAllPartitions(replica);
+        long cut = replica.log.appendEntry(createEntry(200)).join().index();
+        long[] expectedValues = readValues(replica.readings, cut);
+        Path unmounted = Files.move(directory.resolve("archive"), directory.resolve("unmounted"));
+        Replica restarted = startReplica(replica);
+
+        assertThatThrownBy(() -> archiveAllPartitions(restarted))
+                .rootCause()
+                .hasMessageContaining("lacks this site's marker");
+
+        Files.move(unmounted, directory.resolve("archive"));
+        archiveAllPartitions(restarted);
+        assertThat(restarted.readings.listOldReadings().files()).hasSize(3);
+        assertThat(readValues(startReplica(restarted).readings, cut)).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void marksTheLocationOfAnEarlierReleaseOnlyIfItHasTheFiles() throws IOException {
+        Replica origin = startReplica(null);
+        Replica upgraded = startReplica(null);
+        byte[] entry = createEntry(200);
+        origin.log.appendEntry(entry).join();
+        long index = upgraded.log.appendEntry(entry).join().index();
+        archiveAllPartitions(origin);
+        for (var archived : origin.readings.getDeviceSeries().archivedPartitions.listRecords()) {
+            upgraded.log
+                    .appendEntry(ReadingsStateMachine.createEntry()
+                            .setArchivePartition(archived.toBuilder().setLastLogIndex(index))
+                            .build()
+                            .toByteArray())
+                    .join();
+        }
+        Files.delete(directory.resolve("archive/north/partitions/marker"));
+        Path unmounted = Files.move(directory.resolve("archive"), directory.resolve("unmounted"));
+
+        archiveAllPartitions(upgraded);
+        assertThat(upgraded.readings.isArchiveMarked()).isFalse();
+
+        Files.move(unmounted, directory.resolve("archive"));
+        archiveAllPartitions(upgraded);
+        assertThat(upgraded.readings.isArchiveMarked()).isTrue();
+    }
+
     /** Each replica has another backup secret, as after a rotation. */
     private Replica startReplica(@Nullable Replica snapshotSource) throws IOException {
         var store = new SegmentStore(directory.resolve("store-" + stores.size()), GRID, 64 << 20, fatalErrors::add);
@@ -284,6 +330,7 @@ class PartitionArchiverTest {
                         readings.getDeviceSeries(),
                         PartitionArchiver.EntryEncoder.DEVICES,
                         segments,
+                        new ArchiveMarker(log, readings, segments.archive()),
                         directory.resolve("staging")));
     }
 
@@ -324,7 +371,9 @@ class PartitionArchiverTest {
 
     private List<Path> listObjects() throws IOException {
         try (Stream<Path> paths = Files.walk(directory.resolve("archive"))) {
-            return paths.filter(Files::isRegularFile).sorted().toList();
+            return paths.filter(path -> Files.isRegularFile(path) && !path.endsWith("marker"))
+                    .sorted()
+                    .toList();
         }
     }
 }

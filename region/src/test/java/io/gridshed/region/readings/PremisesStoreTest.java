@@ -250,6 +250,7 @@ class PremisesStoreTest {
                         readings.getPremises().series,
                         PartitionArchiver.EntryEncoder.PREMISES,
                         segments.getPremisesSegments(),
+                        new ArchiveMarker(log, readings, segments.archive()),
                         directory.resolve("staging")));
     }
 }

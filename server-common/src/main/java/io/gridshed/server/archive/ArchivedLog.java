@@ -88,7 +88,12 @@ public final class ArchivedLog implements ReplicatedLog {
                 ticker,
                 context.timeSource()::getEpochMillis,
                 rules::awaitPrerequisite);
-        var service = new ArchiveService(context, archive.getName(), new Archiver(archive, log, recorder, environment));
+        var archiver = new Archiver(archive, log, recorder, environment);
+        if (kind != LogKind.CONTROL) {
+            // Their leaders deliver and publish only what they have seen in the archive.
+            log.addLeaderHealthCheck("archive", archiver::isReachable);
+        }
+        var service = new ArchiveService(context, archive.getName(), archiver);
         service.startTasks(context, kind);
         return new ArchivedLog(log, recorder, service, store);
     }

@@ -29,10 +29,13 @@ public record ArchivedSegments(
         ReadingGrid grid,
         String directoryName,
         ConcurrentMap<String, Set<ArchivedPartition>> damagedRecordsByDirectory) {
+    public static final String DEVICE_DIRECTORY = "partitions";
+    public static final String PREMISES_DIRECTORY = "premises-partitions";
+
     private static final Logger LOG = LoggerFactory.getLogger(ArchivedSegments.class);
 
     public ArchivedSegments(FileArchive archive, ReadingGrid grid) {
-        this(archive, grid, "partitions", new ConcurrentHashMap<>());
+        this(archive, grid, DEVICE_DIRECTORY, new ConcurrentHashMap<>());
     }
 
     /** Returns the segments of the premises meters in the same archive. */
@@ -40,7 +43,7 @@ public record ArchivedSegments(
         return new ArchivedSegments(
                 archive,
                 PremisesGrid.createGrid(grid.getIntervalSeconds()),
-                "premises-partitions",
+                PREMISES_DIRECTORY,
                 damagedRecordsByDirectory);
     }
 
@@ -48,7 +51,7 @@ public record ArchivedSegments(
     public ArchivedPartition.Builder uploadSegments(long partition, List<Path> files) throws IOException {
         ArchivedPartition.Builder archived = ArchivedPartition.newBuilder().setPartition(partition);
         for (Path path : files) {
-            FileArchive.StoredFile file = archive.uploadFile(formatDirectory(partition), path);
+            FileArchive.StoredFile file = archive.uploadFile(formatDirectory(directoryName, partition), path);
             // The upload has compared the copy only with this file.
             StoredFiles.verifyFile(path);
             archived.addSegmentsBuilder().setKey(file.key()).setSizeBytes(file.sizeBytes());
@@ -73,7 +76,7 @@ public record ArchivedSegments(
 
     private void scanFiles(ReadingQuery query, ArchivedPartition archived, Consumer<ReadingRun> consumer) {
         try (var decompressor = new ZstdDecompressCtx()) {
-            for (FileArchive.StoredFile file : listFiles(archived)) {
+            for (FileArchive.StoredFile file : listFiles(directoryName, archived)) {
                 Segment.scanRuns(
                         query,
                         archived.getPrecedingLogIndex(),
@@ -85,20 +88,23 @@ public record ArchivedSegments(
 
     /** Authenticates every chunk, and checks the footer and every block of each segment. */
     public void verifySegments(ArchivedPartition archived) throws IOException {
-        FileArchive source = archive;
+        for (FileArchive.StoredFile file : listFiles(directoryName, archived)) {
+            archive.verifyFile(file);
+            verifyBlocks(file);
+        }
+    }
+
+    /** Checks the footer and every block of one segment, of either series. */
+    public void verifyBlocks(FileArchive.StoredFile file) throws IOException {
         try (var decompressor = new ZstdDecompressCtx()) {
-            for (FileArchive.StoredFile file : listFiles(archived)) {
-                archive.verifyFile(file);
-                int blockCount = readBlockCount(source, file);
-                int footerBytes = (blockCount + 1) * Long.BYTES + Segment.TRAILER_BYTES;
-                ByteBuffer footer =
-                        ByteBuffer.wrap(source.readBytes(file, file.sizeBytes() - footerBytes, footerBytes));
-                if (Segment.computeChecksum(footer.array()) != footer.getInt(footerBytes - Integer.BYTES)) {
-                    throw describeDamage(file, "its footer");
-                }
-                for (int block = 0; block < blockCount; block++) {
-                    var _ = readBlock(source, file, block, decompressor);
-                }
+            int blockCount = readBlockCount(archive, file);
+            int footerBytes = (blockCount + 1) * Long.BYTES + Segment.TRAILER_BYTES;
+            ByteBuffer footer = ByteBuffer.wrap(archive.readBytes(file, file.sizeBytes() - footerBytes, footerBytes));
+            if (Segment.computeChecksum(footer.array()) != footer.getInt(footerBytes - Integer.BYTES)) {
+                throw describeDamage(file, "its footer");
+            }
+            for (int block = 0; block < blockCount; block++) {
+                var _ = readBlock(archive, file, block, decompressor);
             }
         }
     }
@@ -115,7 +121,7 @@ public record ArchivedSegments(
     }
 
     public void deletePartition(long partition) throws IOException {
-        archive.deleteDirectory(formatDirectory(partition));
+        archive.deleteDirectory(formatDirectory(directoryName, partition));
     }
 
     private byte[] loadBlock(
@@ -167,14 +173,16 @@ public record ArchivedSegments(
         return new DamagedArchiveException("A segment in directory=" + file.directory() + " is corrupt in " + part);
     }
 
-    private List<FileArchive.StoredFile> listFiles(ArchivedPartition archived) {
+    public static List<FileArchive.StoredFile> listFiles(String directoryName, ArchivedPartition archived) {
         return Lists.transform(
                 archived.getSegmentsList(),
                 segment -> new FileArchive.StoredFile(
-                        formatDirectory(archived.getPartition()), segment.getKey(), segment.getSizeBytes()));
+                        formatDirectory(directoryName, archived.getPartition()),
+                        segment.getKey(),
+                        segment.getSizeBytes()));
     }
 
-    private String formatDirectory(long partition) {
+    private static String formatDirectory(String directoryName, long partition) {
         return directoryName + "/" + partition;
     }
 }
