@@ -23,7 +23,23 @@ const ADDED_COLUMNS = [
   "curtailed_spans",
   "unit",
   "program",
+  "other_homes",
 ];
+
+/**
+ * Encodes `text` as `application/x-www-form-urlencoded` does.
+ *
+ * @param {string} text
+ */
+function encodeText(text) {
+  return new URLSearchParams({ "": text }).toString().slice(1);
+}
+
+/** @param {Api.OtherHome} home */
+function formatOtherHome({ treated, intervals, shed_wh, home_id, program }) {
+  const arm = treated ? "treated" : "control";
+  return `${arm}:${intervals.start}..${intervals.end}:${shed_wh}:${encodeText(home_id)}:${encodeText(program)}`;
+}
 
 /**
  * Returns the columns in the order in which they are hashed.
@@ -69,6 +85,7 @@ export function flattenRow({ participant, ...row }) {
       unit: participant.unit ? `${participant.unit.first}..${participant.unit.last}` : "",
       program: participant.program ?? "",
     }),
+    ...(participant.other_homes && { other_homes: participant.other_homes.map(formatOtherHome).join(" ") }),
   };
 }
 

@@ -50,10 +50,12 @@ export async function fetchRowChanges(api, base, version, previous) {
  * @param {Api.ResultVersion} version
  */
 export function listChangedPages(base, version) {
-  const baseVersions = new Map(base?.event.manifest.regions.map((regional) => [regional.region, regional.version]));
-  return listPages(version.regions)
-    .map((page) => ({ ...page, baseVersion: baseVersions.get(page.manifest.region) ?? 0 }))
-    .filter(({ manifest, baseVersion }) => baseVersion !== manifest.version);
+  const baseManifests = new Map(base?.regions.map(({ manifest }) => [manifest.region, manifest]));
+  return version.regions.flatMap(({ manifest }) => {
+    const { version: baseVersion = 0, page_count: basePageCount = 0 } = baseManifests.get(manifest.region) ?? {};
+    const length = baseVersion === manifest.version ? 0 : Math.max(manifest.page_count, basePageCount);
+    return Array.from({ length }, (_, index) => ({ manifest, index, baseVersion }));
+  });
 }
 
 /**

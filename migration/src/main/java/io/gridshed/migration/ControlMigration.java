@@ -42,7 +42,6 @@ public final class ControlMigration implements ReleasedStateMachine {
         steps.add(new CellOwnershipStep(grid));
         steps.add(new PeriodStep());
         steps.add(new UsageStep());
-        steps.add(new EarlierRecordStep());
         return steps;
     }
 

@@ -4,7 +4,6 @@ import io.gridshed.center.results.CenterResults;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.RegionResultsClient;
@@ -13,21 +12,8 @@ import java.util.List;
 /** Reads the center's result versions, and their rows from the regions. */
 public record PublishedResults(NodeContext context, CenterResults results) implements ResultSource {
     @Override
-    public List<ResultVersion> listDeviceVersions(String eventId) {
-        return listVersions(eventId, MeterSource.DEVICES);
-    }
-
-    @Override
-    public List<ResultVersion> listPremisesVersions(String eventId) {
-        return listVersions(eventId, MeterSource.PREMISES);
-    }
-
-    /** Omits a version whose regions have different sources, as during a change. */
-    private List<ResultVersion> listVersions(String eventId, MeterSource source) {
-        return results.getVersions(eventId).stream()
-                .filter(version -> version.listRegionalManifests().stream()
-                        .allMatch(manifest -> manifest.parameters().resolveSource() == source))
-                .toList();
+    public List<ResultVersion> listVersions(String eventId) {
+        return results.getVersions(eventId);
     }
 
     @Override

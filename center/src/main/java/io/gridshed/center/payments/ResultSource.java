@@ -8,11 +8,8 @@ import java.util.List;
 
 /** The published results that payments follow from. Calls block. */
 public interface ResultSource {
-    /** Returns the versions of the event's result on the devices' meters, oldest first. */
-    List<ResultVersion> listDeviceVersions(String eventId);
-
-    /** Returns the versions of the event's result on the revenue meters, oldest first. */
-    List<ResultVersion> listPremisesVersions(String eventId);
+    /** Returns the versions of the event's result, oldest first. */
+    List<ResultVersion> listVersions(String eventId);
 
     /** @throws io.grpc.StatusRuntimeException if the region does not answer, or has lost the rows */
     List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex);

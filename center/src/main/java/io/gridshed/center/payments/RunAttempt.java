@@ -1,17 +1,15 @@
 package io.gridshed.center.payments;
 
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.HomeHistory;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.payments.BookedEntitlements;
 import io.gridshed.core.payments.Entitlements;
 import io.gridshed.core.payments.EventEntitlements;
-import io.gridshed.core.payments.HomeMeasurements;
 import io.gridshed.core.payments.SeasonEntitlements;
 import io.gridshed.core.payments.proto.EventBasis;
 import io.gridshed.core.payments.proto.LedgerItem;
@@ -21,21 +19,16 @@ import io.gridshed.core.payments.proto.ResultReference;
 import io.gridshed.core.payments.proto.RunRecord;
 import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ResultRow;
-import io.grpc.StatusRuntimeException;
+import io.gridshed.core.verification.MeterSource;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Computes the items that a run still lacks: one per event whose amounts have changed, and then one per such season. */
@@ -50,6 +43,7 @@ final class RunAttempt {
     private final PaymentLedger ledger;
     private final DeviceDirectory directory;
     private final MeterRegistry meters;
+    private final HomeHistory homeHistory;
     private final List<Rate> rates;
     private final Omissions.Builder omissions = Omissions.newBuilder();
 
@@ -63,6 +57,7 @@ final class RunAttempt {
         ledger = replica.readState(CenterState::getLedger);
         directory = replica.readState(CenterState::getDirectory);
         meters = replica.readState(CenterState::getMeters);
+        homeHistory = replica.readState(CenterState::getHomeHistory);
         rates = ledger.listRates();
     }
 
@@ -104,39 +99,29 @@ final class RunAttempt {
     }
 
     private void bookEvent(PastEvent event) {
-        List<ResultVersion> deviceVersions = results.listDeviceVersions(event.eventId);
-        List<ResultVersion> premisesVersions = results.listPremisesVersions(event.eventId);
-        if (deviceVersions.isEmpty() && premisesVersions.isEmpty()) {
+        List<ResultVersion> versions = results.listVersions(event.eventId);
+        if (versions.isEmpty()) {
             if (!event.wasCancelledBeforeStart) {
                 addOmission("event_id=" + event.eventId + " has no result yet");
             }
             return;
         }
-        EventBasis basis = createBasis(event, deviceVersions, premisesVersions);
-        LedgerItem.Builder item =
-                LedgerItem.newBuilder().setEventId(event.eventId).setBasis(basis);
+        var rows = new EventRows(results, directory, versions);
+        LedgerItem.Builder item = LedgerItem.newBuilder()
+                .setEventId(event.eventId)
+                .setBasis(createBasis(event, versions.getLast(), rows))
+                .setOmitsUnbegunRegions(true);
         BookedEntitlements booked = readBooked(item.build());
         LedgerItem newest = booked.findNewestItem().orElse(LedgerItem.getDefaultInstance());
-        boolean hasSameBasis = newest.getBasis().equals(item.getBasis());
-        if (isInThisRun(booked)
-                || (hasSameBasis && event.startMillis < run.getPeriod().getRecheckStartMillis())) {
+        Entitlements owed = booked;
+        if (!newest.getBasis().equals(item.getBasis())) {
+            owed = computeEntitlements(event, rows, booked, item);
+        } else if (event.startMillis >= run.getPeriod().getRecheckStartMillis()) {
+            item.addAllPools(newest.getPoolsList()).addAllOmissions(newest.getOmissionsList());
+        } else {
             return;
         }
-        Entitlements owed = booked;
-        if (hasSameBasis) {
-            item.addAllPools(newest.getPoolsList());
-        } else {
-            try {
-                var computed =
-                        new EventEntitlements(readMeasurements(basis.getRatesList(), deviceVersions, premisesVersions));
-                item.addAllPools(computed.getPools());
-                owed = computed;
-            } catch (StatusRuntimeException e) {
-                addOmission("event_id=%s keeps its booked amounts, because its rows cannot be read: %s"
-                        .formatted(event.eventId, e.getMessage()));
-                return;
-            }
-        }
+        item.getOmissionsList().forEach(this::addOmission);
         writer.writeItem(
                 item.build(),
                 booked,
@@ -144,27 +129,60 @@ final class RunAttempt {
                         meters.findAccountId(homeId, event.startMillis).orElse("")));
     }
 
-    private EventBasis createBasis(
-            PastEvent event, List<ResultVersion> deviceVersions, List<ResultVersion> premisesVersions) {
-        EventBasis.Builder basis = EventBasis.newBuilder()
-                .setStartMillis(event.startMillis)
-                .addAllRates(listRatesInForce(
-                        event, (deviceVersions.isEmpty() ? premisesVersions : deviceVersions).getLast()));
-        if (!deviceVersions.isEmpty()) {
-            basis.setDeviceResult(referenceResult(deviceVersions.getLast()));
+    /** Adds the pools, omissions and unread regions to {@code item}. A basis with such regions differs from the next run's. */
+    private Entitlements computeEntitlements(
+            PastEvent event, EventRows rows, BookedEntitlements booked, LedgerItem.Builder item) {
+        EventRows.Measurements measured =
+                rows.readMeasurements(item.getBasis().getRatesList(), booked.hasLinesOfVersion5());
+        Set<String> unreadRegions = measured.errorsByRegion().keySet();
+        if (!unreadRegions.isEmpty()) {
+            item.getBasisBuilder().addAllUnreadRegions(unreadRegions);
+            measured.homes().keepBookedHomes(booked, homeId -> hasDeviceInRegions(homeId, event, unreadRegions));
         }
-        if (!premisesVersions.isEmpty()) {
-            basis.setPremisesResult(referenceResult(premisesVersions.getLast()));
+        measured.errorsByRegion()
+                .forEach((region, error) -> item.addOmissions(
+                        "event_id=%s keeps its booked amounts in region=%s, because its rows cannot be read: %s"
+                                .formatted(event.eventId, region, error)));
+        measured.homes()
+                .getUnratedPrograms()
+                .forEach(program ->
+                        item.addOmissions("event_id=%s pays nothing to program=%s, which had no rate at its start"
+                                .formatted(event.eventId, program)));
+        var computed = new EventEntitlements(measured.homes());
+        computed.getUnmeasuredCounts()
+                .forEach((program, homeCount) -> item.addOmissions(
+                        "event_id=%s pays no energy to home_count=%d treated homes of program=%s, which lack readings or a baseline"
+                                .formatted(event.eventId, homeCount, program)));
+        item.addAllPools(computed.getPools());
+        return computed;
+    }
+
+    private boolean hasDeviceInRegions(String homeId, PastEvent event, Set<String> regions) {
+        return homeHistory.listDevices(homeId, event.startMillis).stream()
+                .flatMap(index -> directory.getOwnershipPeriods(index).findOwner(event.startMillis).stream())
+                .anyMatch(regions::contains);
+    }
+
+    private EventBasis createBasis(PastEvent event, ResultVersion newest, EventRows rows) {
+        List<String> missingRegions = newest.event().manifest().missingRegions();
+        if (!missingRegions.isEmpty()) {
+            addOmission("event_id=%s has no result yet in regions=%s".formatted(event.eventId, missingRegions));
         }
-        boolean isSettledOnPremises =
-                basis.getPremisesResult().getVersion() > basis.getDeviceResult().getVersion();
+        EventBasis.Builder basis =
+                EventBasis.newBuilder().setStartMillis(event.startMillis).addAllRates(listRatesInForce(event, newest));
+        rows.findNewestVersion(MeterSource.DEVICES)
+                .map(RunAttempt::referenceResult)
+                .ifPresent(basis::setDeviceResult);
+        rows.findNewestVersion(MeterSource.PREMISES)
+                .map(RunAttempt::referenceResult)
+                .ifPresent(basis::setPremisesResult);
         for (Rate rate : basis.getRatesList()) {
             ResultReference result = rate.getIsPremisesSource() ? basis.getPremisesResult() : basis.getDeviceResult();
             if (result.getVersion() == 0) {
                 addOmission(
                         "event_id=%s has no result yet from the source of program=%s, which pays no energy meanwhile"
                                 .formatted(event.eventId, rate.getProgram()));
-            } else if (rate.getIsPremisesSource() != isSettledOnPremises) {
+            } else if (!rows.isSettledOn(rate.getIsPremisesSource() ? MeterSource.PREMISES : MeterSource.DEVICES)) {
                 addOmission("event_id=%s is now settled on another source, so program=%s stays at version=%d"
                         .formatted(event.eventId, rate.getProgram(), result.getVersion()));
             }
@@ -191,21 +209,12 @@ final class RunAttempt {
         }
         seasons.forEach((name, owed) -> {
             LedgerItem item = LedgerItem.newBuilder().setSeason(name).build();
-            BookedEntitlements booked = readBooked(item);
-            if (!isInThisRun(booked)) {
-                writer.writeItem(item, booked, owed);
-            }
+            writer.writeItem(item, readBooked(item), owed);
         });
     }
 
     private BookedEntitlements readBooked(LedgerItem subject) {
         return new BookedEntitlements(ledger, ledger.listSubjectItems(subject, run.getRunNumber()));
-    }
-
-    private boolean isInThisRun(BookedEntitlements booked) {
-        return booked.findNewestItem()
-                .filter(item -> item.getRunNumber() == run.getRunNumber())
-                .isPresent();
     }
 
     private Collection<Rate> listRatesInForce(PastEvent event, ResultVersion version) {
@@ -225,68 +234,8 @@ final class RunAttempt {
         return ratesByProgram.values();
     }
 
-    private HomeMeasurements readMeasurements(
-            List<Rate> eventRates, List<ResultVersion> deviceVersions, List<ResultVersion> premisesVersions) {
-        var measurements = new HomeMeasurements(eventRates);
-        // Device rows name all programs of a home, and a premises row only one.
-        List<ResultVersion> versions = deviceVersions.isEmpty() ? premisesVersions : deviceVersions;
-        if (versions.getLast().event().manifest().totals().treatedCount() == 0) {
-            return measurements;
-        }
-        for (PublishedManifest<RegionalManifest> regional : versions.getLast().regions()) {
-            Stream.concat(streamRows(regional), streamEarlierControls(regional, versions))
-                    .forEach(row -> measurements.addParticipant(
-                            row.participant(),
-                            getProgram(row.participant()),
-                            deviceVersions.isEmpty() ? 0 : row.shedWh()));
-        }
-        if (!premisesVersions.isEmpty()) {
-            premisesVersions.getLast().regions().stream()
-                    .flatMap(this::streamRows)
-                    .forEach(measurements::addPremisesRow);
-        }
-        return measurements;
-    }
-
-    /** A day-matching version has no control rows, but a change to such a method must not take back the controls' credit. */
-    private Stream<ResultRow> streamEarlierControls(
-            PublishedManifest<RegionalManifest> newest, List<ResultVersion> versions) {
-        return versions.reversed().stream()
-                .flatMap(version -> version.regions().stream())
-                .filter(regional ->
-                        regional.manifest().region().equals(newest.manifest().region())
-                                && regional.manifest().parameters().method() == BaselineMethod.CONTROL_GROUP)
-                .findFirst()
-                .filter(regional -> !regional.hash().equals(newest.hash()))
-                .stream()
-                .flatMap(this::streamRows)
-                .filter(row -> !row.participant().treated());
-    }
-
-    private Stream<ResultRow> streamRows(PublishedManifest<RegionalManifest> regional) {
-        return IntStream.range(0, regional.manifest().pageCount())
-                .mapToObj(page -> results.readRows(regional, page))
-                .flatMap(List::stream);
-    }
-
-    private String getProgram(Participant device) {
-        String program = device.program();
-        if (program == null) {
-            int index = directory.findDeviceIndex(device.deviceId());
-            program = index == DeviceIdTable.NOT_FOUND
-                    ? ""
-                    : directory.getRecord(index).getProgram();
-        }
-        return program.isEmpty() ? ProgramRate.DEFAULT_PROGRAM : program;
-    }
-
-    /** Also records the regions that {@code version} lacks. */
-    private ResultReference referenceResult(ResultVersion version) {
+    private static ResultReference referenceResult(ResultVersion version) {
         EventManifest manifest = version.event().manifest();
-        if (!manifest.missingRegions().isEmpty()) {
-            addOmission("event_id=%s has no result yet in regions=%s"
-                    .formatted(manifest.eventId(), manifest.missingRegions()));
-        }
         return ResultReference.newBuilder()
                 .setVersion(manifest.version())
                 .setHash(version.event().hash())

@@ -49,6 +49,7 @@ final class MeterEncoder {
     void encodeKey(MeterKey key, List<HeldSeries> heldSeries) {
         var encoder = new KeyEncoder(key);
         heldSeries.forEach(encoder::encodeSeries);
+        encoder.addConcurrentMeters();
         for (MeterReadings.Builder meter : encoder.meters.values()) {
             routedMeters.add(new RoutedMeter(
                     meter.build(),
@@ -120,6 +121,15 @@ final class MeterEncoder {
                     header.setLineNumber(lineNumber);
                 }
             }
+        }
+
+        /** A region must know a home's other meters too, or it takes those that it has readings of for the whole home. */
+        void addConcurrentMeters() {
+            List.copyOf(meters.keySet()).stream()
+                    .flatMap(meterId -> getRecord(meterId).getPeriodsList().stream())
+                    .flatMap(period -> registry.listConcurrentMeterIds(period).stream())
+                    .forEach(meterId ->
+                            meters.computeIfAbsent(meterId, id -> PremisesBatches.createMeter(id, getRecord(id))));
         }
 
         private List<MeterPeriod> listPeriods(String id) {

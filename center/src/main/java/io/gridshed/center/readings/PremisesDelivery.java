@@ -53,13 +53,16 @@ public final class PremisesDelivery {
         this.correction = correction;
     }
 
-    /** Sends every region the homes of those of {@code meterIds} whose home has ever changed, so that their stored readings follow. */
+    /** Sends every region the homes of those of {@code meterIds} whose home has ever changed or has another meter, so that its stored readings follow. */
     public static void deliverHomes(NodeContext context, MeterRegistry registry, Collection<String> meterIds)
             throws IOException {
         try (var batches = new PremisesBatches(context)) {
             for (String meterId : meterIds) {
                 MeterRecord record = registry.getMeter(meterId);
-                if (record.getHomeVersion() > 0) {
+                if (record.getHomeVersion() > 0
+                        || record.getPeriodsList().stream()
+                                .anyMatch(period ->
+                                        !registry.listConcurrentMeterIds(period).isEmpty())) {
                     batches.addMeter(
                             PremisesBatches.createMeter(meterId, record).build(),
                             context.config().getRegionNames());

@@ -94,7 +94,7 @@ final class MeterFileParser {
         }
     }
 
-    /** Returns the meters of the file whose home may differ from the one that a region has stored. */
+    /** Returns the meters of the file whose home may differ from the one that a region has stored, or has another meter. */
     Set<String> getChangedMeterIds() {
         return changedMeterIds;
     }
@@ -141,7 +141,9 @@ final class MeterFileParser {
         boolean isChanged =
                 !MeterRegistry.addPeriod(stored.getPeriodsList(), period).equals(stored.getPeriodsList());
         boolean isNew = stored.getPeriodsCount() == 0;
-        if (stored.getHomeVersion() > 0 || (isChanged && !isNew)) {
+        if (stored.getHomeVersion() > 0
+                || (isChanged && !isNew)
+                || !registry.listConcurrentMeterIds(period).isEmpty()) {
             changedMeterIds.add(period.getMeterId());
         }
         if (isChanged) {

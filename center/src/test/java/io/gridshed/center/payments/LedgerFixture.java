@@ -2,6 +2,8 @@ package io.gridshed.center.payments;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -33,6 +35,8 @@ import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.EventFacts;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.replication.InMemoryLog;
@@ -49,9 +53,13 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A center on an in-memory log, with scripted result rows. */
 final class LedgerFixture implements ResultSource {
@@ -66,10 +74,12 @@ final class LedgerFixture implements ResultSource {
     /** Runs before each step of a payment run is appended. */
     Runnable stepListener = () -> {};
 
-    boolean isRegionReachable = true;
+    final Set<String> unreachableRegions = new HashSet<>();
 
-    private final ListMultimap<String, ResultVersion> deviceVersions = ArrayListMultimap.create();
-    private final ListMultimap<String, ResultVersion> premisesVersions = ArrayListMultimap.create();
+    /** The length of the window of the next versions. */
+    Duration windowLength = Duration.ofHours(1);
+
+    private final ListMultimap<String, ResultVersion> versions = ArrayListMultimap.create();
     private final Map<String, List<ResultRow>> rowsByHash = new HashMap<>();
     private final CenterStateMachine stateMachine;
 
@@ -160,10 +170,9 @@ final class LedgerFixture implements ResultSource {
                 .build()));
     }
 
-    /** Each row is "DEVICE HOME WH", where a control has "control" for WH. It has no program, like a row of an earlier release. */
+    /** Each row is "DEVICE HOME WH", where WH can be "control" or "missing". A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
     void publishResult(String eventId, BaselineMethod method, String... rows) {
-        deviceVersions.put(
-                eventId, createVersion(eventId, deviceVersions.get(eventId).size() + 1, method, rows));
+        publishVersion(eventId, method, MeterSource.DEVICES, rows);
     }
 
     void publishResult(String eventId, String... rows) {
@@ -171,7 +180,7 @@ final class LedgerFixture implements ResultSource {
     }
 
     void publishPremisesResult(String eventId, String... rows) {
-        premisesVersions.put(eventId, createVersion(eventId, 1, BaselineMethod.CONTROL_GROUP, rows));
+        publishVersion(eventId, BaselineMethod.CONTROL_GROUP, MeterSource.PREMISES, rows);
     }
 
     long startRun(int endDayOffset) {
@@ -201,26 +210,20 @@ final class LedgerFixture implements ResultSource {
     }
 
     @Override
-    public List<ResultVersion> listDeviceVersions(String eventId) {
-        return deviceVersions.get(eventId);
-    }
-
-    @Override
-    public List<ResultVersion> listPremisesVersions(String eventId) {
-        return premisesVersions.get(eventId);
+    public List<ResultVersion> listVersions(String eventId) {
+        return versions.get(eventId);
     }
 
     @Override
     public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
-        if (!isRegionReachable) {
+        if (unreachableRegions.contains(version.manifest().region())) {
             throw Status.UNAVAILABLE.asRuntimeException();
         }
         return requireNonNull(rowsByHash.get(version.hash()));
     }
 
-    private ResultVersion createVersion(String eventId, int version, BaselineMethod method, String... rows) {
-        var signed = new SignedManifest("document " + rowsByHash.size(), "");
-        rowsByHash.put(signed.computeHash(), Lists.transform(List.of(rows), LedgerFixture::parseRow));
+    private void publishVersion(String eventId, BaselineMethod method, MeterSource source, String... rows) {
+        int version = versions.get(eventId).size() + 1;
         EventManifest manifest = LENIENT_MAPPER.convertValue(
                 Map.of(
                         "eventId",
@@ -235,23 +238,56 @@ final class LedgerFixture implements ResultSource {
                         Map.of("treatedCount", 1, "flagCounts", Map.of())),
                 EventManifest.class);
         var parameters = new VerificationParameters(
-                method, FIRST_DAY, FIRST_DAY, 300, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
-        RegionalManifest regional = LENIENT_MAPPER.convertValue(
-                Map.of("region", "north", "pageCount", 1, "parameters", parameters), RegionalManifest.class);
-        return new ResultVersion(
-                new PublishedManifest<>(signed.computeHash(), manifest, signed),
-                List.of(new PublishedManifest<>(signed.computeHash(), regional, signed)));
+                method,
+                FIRST_DAY,
+                FIRST_DAY.plus(windowLength),
+                300,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                45,
+                1,
+                VerificationParameters.METHOD_VERSION,
+                EventFacts.NONE,
+                source);
+        List<PublishedManifest<RegionalManifest>> regions = new ArrayList<>();
+        Stream.of(rows)
+                .collect(groupingBy(row -> row.startsWith("south") ? "south" : "north", TreeMap::new, toList()))
+                .forEach((region, regionRows) -> {
+                    var signed = new SignedManifest("document " + rowsByHash.size(), "");
+                    rowsByHash.put(signed.computeHash(), Lists.transform(regionRows, LedgerFixture::parseRow));
+                    regions.add(new PublishedManifest<>(
+                            signed.computeHash(),
+                            LENIENT_MAPPER.convertValue(
+                                    Map.of("region", region, "pageCount", 1, "parameters", parameters),
+                                    RegionalManifest.class),
+                            signed));
+                });
+        var signed = new SignedManifest(eventId + " " + version, "");
+        versions.put(
+                eventId, new ResultVersion(new PublishedManifest<>(signed.computeHash(), manifest, signed), regions));
     }
 
     private static ResultRow parseRow(String row) {
         List<String> fields = Splitter.on(' ').splitToList(row);
         boolean isTreated = !fields.get(2).equals("control");
+        boolean isMissing = fields.get(2).equals("missing");
         return LENIENT_MAPPER.convertValue(
                 Map.of(
                         "participant",
-                        Map.of("deviceId", fields.get(0), "homeId", fields.get(1), "treated", isTreated),
+                        Map.of(
+                                "deviceId",
+                                fields.get(0),
+                                "homeId",
+                                fields.get(1),
+                                "treated",
+                                isTreated,
+                                "excludedIntervals",
+                                List.of()),
                         "shedWh",
-                        isTreated ? fields.get(2) : "0",
+                        isTreated && !isMissing ? fields.get(2) : "0",
+                        "missingIntervalCount",
+                        isMissing ? 12 : 0,
                         "flags",
                         List.of()),
                 ResultRow.class);

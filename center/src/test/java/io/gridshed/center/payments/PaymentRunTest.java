@@ -15,6 +15,7 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.MeterSource;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +98,7 @@ class PaymentRunTest {
         }
         assertThat(payRun()).containsExactly("old,a,default,2200");
         center.setAccount("a", "new", 2);
-        center.isRegionReachable = false;
+        center.unreachableRegions.add("north");
 
         assertThat(payRun()).containsExactlyInAnyOrder("old,a,default,-100", "new,a,default,2100");
         assertThat(center.payments.getEarnings("a", "new").totalCents()).isEqualTo(2100);
@@ -152,14 +153,114 @@ class PaymentRunTest {
         center.publishResult("E1", "a1 a 1000");
         payRun();
         center.publishResult("E1", "a1 a 3000");
-        center.isRegionReachable = false;
+        center.unreachableRegions.add("north");
 
         PaymentRun run = center.completeAndApproveRun(END_DAY);
 
         assertThat(run.lineCount()).isZero();
         assertThat(run.omissions()).singleElement().asString().contains("event_id=E1 keeps its booked amounts");
-        center.isRegionReachable = true;
+        center.unreachableRegions.clear();
         assertThat(payRun()).containsExactly(",a,default,200");
+    }
+
+    @Test
+    void paysTheOtherRegionsWhileOneCannotBeRead() throws IOException {
+        center.setRate("default", 0, "1", "1", "20");
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "a1 a 1000", "south1 s 2000");
+        center.unreachableRegions.add("south");
+        PaymentRun run = center.completeAndApproveRun(END_DAY);
+        assertThat(center.readBilling(run)).containsExactly(",a,default,2200");
+        assertThat(run.omissions()).singleElement().asString().contains("region=south");
+
+        center.unreachableRegions.clear();
+        assertThat(payRun()).containsExactly(",s,default,2300");
+
+        center.publishResult("E1", "a1 a 1500", "south1 s 2000");
+        center.unreachableRegions.add("south");
+        assertThat(payRun()).containsExactly(",a,default,50");
+    }
+
+    @Test
+    void addsNoNegativeEnergyForAHomeWithoutMeterReadings() throws IOException {
+        center.setRate("battery", 0, "1", "0", "0");
+        setPremisesRate("cooling");
+        for (String homeId : List.of("a", "b")) {
+            center.enrollDevice(homeId + "1", "battery");
+            center.enrollDevice(homeId + "2", "cooling");
+        }
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "a1 a 1000", "a2 a 900", "b1 b 1000", "b2 b 900");
+        center.publishPremisesResult("E1", "a1 a 1900", "b1 b missing");
+
+        assertThat(payRun()).containsExactlyInAnyOrder(",a,battery,100", ",a,cooling,90", ",b,battery,100");
+        assertThat(center.completeAndApproveRun(END_DAY).omissions())
+                .anyMatch(omission -> omission.contains("home_count=1 treated homes of program=cooling"));
+    }
+
+    @Test
+    void paysAHomeThatOnlyTheNewerPremisesResultHas() throws IOException {
+        setPremisesRate("default");
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "a1 a 400");
+        center.publishPremisesResult("E1", "a1 a 800", "b1 b 300");
+
+        assertThat(payRun()).containsExactlyInAnyOrder(",a,default,80", ",b,default,30");
+    }
+
+    @Test
+    void paysNothingForAnEventThatNeverBegan() throws IOException {
+        center.setRate("default", 0, "1", "1", "25");
+        center.createEvent("E1", 1);
+        center.windowLength = Duration.ZERO;
+        center.publishResult("E1", "a1 a 0", "b1 b control");
+
+        assertThat(payRun()).isEmpty();
+    }
+
+    @Test
+    void listsAProgramWithoutARateInEachRunUntilItIsPaid() throws IOException {
+        center.setRate("heating", 0, "0", "1", "0");
+        center.enrollDevice("a1", "cooling");
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "a1 a 400");
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            assertThat(center.completeAndApproveRun(END_DAY).omissions())
+                    .singleElement()
+                    .asString()
+                    .contains("program=cooling");
+        }
+        center.setRate("cooling", 0, "0", "1", "0");
+
+        PaymentRun run = center.completeAndApproveRun(END_DAY);
+
+        assertThat(center.readBilling(run)).containsExactly(",a,cooling,100");
+        assertThat(run.omissions()).isEmpty();
+    }
+
+    @Test
+    void paysTheSeasonOfAnEventThatOnlyALaterAttemptBooks() throws IOException {
+        // The first attempt is interrupted before each of its steps in turn.
+        for (int stepIndex = 0; stepIndex < 6; stepIndex++) {
+            var interrupted = new LedgerFixture();
+            interrupted.setRate("default", 0, "0", "1", "25");
+            interrupted.createEvent("E1", 1);
+            interrupted.createEvent("E2", 2);
+            interrupted.publishResult("E1", "a1 a 100");
+            var remainingStepCount = new AtomicInteger(stepIndex);
+            interrupted.stepListener = () -> {
+                if (remainingStepCount.getAndDecrement() == 0) {
+                    interrupted.publishResult("E2", "b1 b 100");
+                    interrupted.processRuns();
+                }
+            };
+            interrupted.completeAndApproveRun(END_DAY);
+            interrupted.completeAndApproveRun(END_DAY);
+
+            assertThat(interrupted.payments.getEarnings("b", null).totalCents())
+                    .as("stepIndex=%d", stepIndex)
+                    .isEqualTo(2600);
+        }
     }
 
     @Test
@@ -222,6 +323,13 @@ class PaymentRunTest {
 
         assertThatThrownBy(() -> deposed.finishRun(Omissions.getDefaultInstance()))
                 .isInstanceOf(RunWriter.FencedException.class);
+    }
+
+    private void setPremisesRate(String program) {
+        center.payments.putRate(
+                LedgerFixture.createCaller(),
+                new ProgramRate(
+                        program, LedgerFixture.FIRST_DAY, BigDecimal.ONE, null, null, null, MeterSource.PREMISES));
     }
 
     private static void publishLargeEvents(LedgerFixture fixture) {

@@ -52,7 +52,7 @@ final class StatementFiles implements Closeable {
         ledger = closer.register(StatementLedger.openWriter(directory));
     }
 
-    /** Adds the difference between a settled row and its successor in {@code manifest} to the device's home. */
+    /** Adds the difference between a settled row and its successor in {@code manifest} to the device's homes. */
     void addChange(VersionStep step, RegionalManifest manifest, RowChange change) throws IOException {
         Participant device = change.after().participant();
         int expectedCount = change.after().countExpectedIntervals(manifest.parameters());
@@ -65,15 +65,13 @@ final class StatementFiles implements Closeable {
                     .addNumber(measuredCount)
                     .endRow();
         }
-        addBooking(
-                step,
-                new Booking(
-                        manifest.eventId(),
-                        manifest.region(),
-                        device.homeId(),
-                        device.deviceId(),
-                        change.computeShedDifferenceWh()),
-                ResultText.joinWords(change.causes()));
+        for (Map.Entry<String, Long> home : change.divideDifferenceByHome().entrySet()) {
+            addBooking(
+                    step,
+                    new Booking(
+                            manifest.eventId(), manifest.region(), home.getKey(), device.deviceId(), home.getValue()),
+                    ResultText.joinWords(change.causes()));
+        }
     }
 
     void addBooking(VersionStep step, Booking booking, String causes) throws IOException {

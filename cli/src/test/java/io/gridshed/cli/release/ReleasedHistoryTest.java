@@ -39,7 +39,7 @@ class ReleasedHistoryTest {
     static Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c"})
+    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a"})
     void reachesOneStateFromEverySnapshotOfTheRelease(String release) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + "-histories.zip"))) {
             List<Path> histories = MoreFiles.listFiles(archive.getPath("/"));

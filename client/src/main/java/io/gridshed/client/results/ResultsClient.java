@@ -92,7 +92,7 @@ public final class ResultsClient {
     /** Streams every page of rows. */
     public Stream<List<ResultRow>> streamRows(RegionalManifest manifest, boolean isTreatedOnly) {
         return streamPages(
-                manifest,
+                manifest.pageCount(),
                 page -> client.sendRequest(
                                 createPageRequest(ResultPaths.ROWS_PATH, manifest, page)
                                         .withQuery("treated_only", isTreatedOnly),
@@ -103,15 +103,22 @@ public final class ResultsClient {
     /** Streams every page of rows with the readings that they depend on. */
     public Stream<ResultResponses.Evidence> streamEvidence(RegionalManifest manifest) {
         return streamPages(
-                manifest,
+                manifest.pageCount(),
                 page -> client.sendRequest(
                         createPageRequest(ResultPaths.EVIDENCE_PATH, manifest, page), ResultResponses.Evidence.class));
     }
 
     /** Streams the treated devices that differ from the region's {@code baseVersion}; 0 stands for no version. */
     public Stream<RowChange> streamChanges(RegionalManifest manifest, int baseVersion) {
+        int basePageCount = baseVersion == 0
+                ? 0
+                : listRegionalVersions(manifest.eventId(), manifest.region()).stream()
+                        .map(PublishedManifest::manifest)
+                        .filter(base -> base.version() == baseVersion)
+                        .mapToInt(RegionalManifest::pageCount)
+                        .sum();
         return streamPages(
-                        manifest,
+                        Math.max(manifest.pageCount(), basePageCount),
                         page -> client.sendRequest(
                                 createPageRequest(ResultPaths.CHANGES_PATH, manifest, page)
                                         .withQuery("base_version", baseVersion),
@@ -151,8 +158,8 @@ public final class ResultsClient {
         return ApiRequest.createRequest("GET", path, manifest.eventId(), manifest.region(), manifest.version(), page);
     }
 
-    private static <T> Stream<T> streamPages(RegionalManifest manifest, IntFunction<T> readPage) {
-        return IntStream.range(0, manifest.pageCount())
+    private static <T> Stream<T> streamPages(int pageCount, IntFunction<T> readPage) {
+        return IntStream.range(0, pageCount)
                 .boxed()
                 .gather(Gatherers.mapConcurrent(CONCURRENT_PAGE_COUNT, readPage::apply));
     }

@@ -3,9 +3,11 @@ package io.gridshed.core.device;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EarlierRecord;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RosterEntry;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -127,6 +129,12 @@ public interface DeviceRegistry {
 
     /** Streams the replaced values of those fields, by device and then in log order. {@code endDeviceIndex} is exclusive. */
     Stream<EarlierRecord> streamEarlierRecords(int firstDeviceIndex, int endDeviceIndex);
+
+    /** Returns, by device index, at least the event's {@link SavedRecords} in that range. */
+    Int2ObjectMap<DeviceRecord> readSavedRecords(String eventId, int firstDeviceIndex, int endDeviceIndex);
+
+    /** Returns the event's roster in log order. */
+    List<RosterEntry> listRosterEntries(String eventId);
 
     /** Returns the devices, owned or not, that had the event's feeders, or else its substations, when it began. */
     RoaringBitmap findLabelledDevices(EventSpec spec);

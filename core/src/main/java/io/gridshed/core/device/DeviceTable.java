@@ -57,6 +57,8 @@ public final class DeviceTable {
     private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final SpellingIndex deviceSpellings = new SpellingIndex(deviceIds);
     private final EarlierRecords earlierRecords;
+    private final SavedRecords savedRecords;
+    private final RosterEntries rosterEntries;
     private final ScopeRecords scopeRecords;
     private volatile int publishedCount;
 
@@ -64,10 +66,12 @@ public final class DeviceTable {
         this(new MemoryRecordStore());
     }
 
-    /** @param store receives the {@link ScopeRecords} and {@link EarlierRecords} */
+    /** @param store receives the scopes, rosters and earlier records */
     public DeviceTable(RecordStore store) {
         scopeRecords = new ScopeRecords(store);
         earlierRecords = new EarlierRecords(store);
+        savedRecords = new SavedRecords(store);
+        rosterEntries = new RosterEntries(store);
     }
 
     public OwnershipTable getOwnershipTable() {
@@ -76,6 +80,14 @@ public final class DeviceTable {
 
     public ScopeRecords getScopeRecords() {
         return scopeRecords;
+    }
+
+    public SavedRecords getSavedRecords() {
+        return savedRecords;
+    }
+
+    public RosterEntries getRosterEntries() {
+        return rosterEntries;
     }
 
     public EarlierRecords getEarlierRecords() {

@@ -5,10 +5,12 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EarlierRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.RosterEntry;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -237,6 +239,16 @@ public final class DeviceTableView implements DeviceRegistry {
     @Override
     public Stream<EarlierRecord> streamEarlierRecords(int firstDeviceIndex, int endDeviceIndex) {
         return table.get().getEarlierRecords().streamRecords(firstDeviceIndex, endDeviceIndex);
+    }
+
+    @Override
+    public Int2ObjectMap<DeviceRecord> readSavedRecords(String eventId, int firstDeviceIndex, int endDeviceIndex) {
+        return table.get().getSavedRecords().readRecords(eventId, firstDeviceIndex, endDeviceIndex);
+    }
+
+    @Override
+    public List<RosterEntry> listRosterEntries(String eventId) {
+        return table.get().getRosterEntries().listEntries(eventId);
     }
 
     @Override

@@ -32,6 +32,13 @@ public final class BookedEntitlements implements Entitlements {
         return Optional.ofNullable(Iterables.getLast(items, null));
     }
 
+    /** Returns whether format version 5 has booked a line. Its credits for an event that never began are not taken back. */
+    public boolean hasLinesOfVersion5() {
+        return items.stream()
+                .anyMatch(item ->
+                        !item.getOmitsUnbegunRegions() && item.getTotals().getLineCount() > 0);
+    }
+
     @Override
     public RoaringBitmap getBuckets() {
         return buckets;

@@ -3,7 +3,9 @@ package io.gridshed.core.payments;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import io.gridshed.core.payments.HomeMeasurements.HomeLine;
 import io.gridshed.core.payments.proto.LedgerLine;
 import io.gridshed.core.payments.proto.ProgramPool;
 import io.gridshed.core.payments.proto.Rate;
@@ -29,6 +31,7 @@ public final class EventEntitlements implements Entitlements {
     private final HomeMeasurements measurements;
     private final Map<String, Division> divisionsByProgram = new TreeMap<>();
     private final List<ProgramPool> pools = new ArrayList<>();
+    private final Map<String, Integer> unmeasuredCounts = new TreeMap<>();
 
     /** The homes of one program, in order of bucket and identifier. */
     private static final class Division {
@@ -42,7 +45,12 @@ public final class EventEntitlements implements Entitlements {
     public EventEntitlements(HomeMeasurements measurements) {
         this.measurements = measurements;
         for (int bucket : measurements.getBuckets()) {
-            for (LedgerLine home : measurements.listHomes(bucket)) {
+            for (HomeLine measured : measurements.listHomes(bucket)) {
+                LedgerLine home = measured.line();
+                if (measured.isUnmeasured()
+                        && measurements.getRate(home.getProgram()).getMicroUsdPerKwh() > 0) {
+                    unmeasuredCounts.merge(home.getProgram(), 1, Integer::sum);
+                }
                 Division division = divisionsByProgram.computeIfAbsent(home.getProgram(), _ -> new Division());
                 division.firstIndexesByBucket.putIfAbsent(bucket, division.weights.size());
                 division.weights.add(Math.max(0, home.getMeasuredWh()));
@@ -57,6 +65,11 @@ public final class EventEntitlements implements Entitlements {
         return pools;
     }
 
+    /** Returns, by program, the number of treated homes that get no energy payment because no reading measures them. */
+    public Map<String, Integer> getUnmeasuredCounts() {
+        return unmeasuredCounts;
+    }
+
     @Override
     public RoaringBitmap getBuckets() {
         return measurements.getBuckets();
@@ -66,7 +79,7 @@ public final class EventEntitlements implements Entitlements {
     public List<LedgerLine> listLines(int bucket) {
         Multiset<String> listedPrograms = HashMultiset.create();
         List<LedgerLine> lines = new ArrayList<>();
-        for (LedgerLine home : measurements.listHomes(bucket)) {
+        for (LedgerLine home : Lists.transform(measurements.listHomes(bucket), HomeLine::line)) {
             Division division = requireNonNull(divisionsByProgram.get(home.getProgram()));
             int index = requireNonNull(division.firstIndexesByBucket.get(bucket))
                     + listedPrograms.add(home.getProgram(), 1);

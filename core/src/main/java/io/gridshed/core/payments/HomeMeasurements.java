@@ -1,37 +1,46 @@
 package io.gridshed.core.payments;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.payments.proto.LedgerLine;
-import io.gridshed.core.payments.proto.LineList;
+import io.gridshed.core.payments.proto.MeasuredRow;
+import io.gridshed.core.payments.proto.MeasuredRowList;
 import io.gridshed.core.payments.proto.Participation;
 import io.gridshed.core.payments.proto.Rate;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Sums the result rows of one event by home and program. It keeps them serialized, at about 30 bytes each. Not thread-safe. */
 public final class HomeMeasurements {
-    /** Marks a premises row. No program has this name. */
-    private static final String PREMISES_PROGRAM = "";
+    /** The program of a device that has none. */
+    private final String defaultProgram;
 
     private final Map<String, Rate> ratesByProgram;
-    private final Set<String> sharedHomeIds = new HashSet<>();
+    private final SortedSet<String> unratedPrograms = new TreeSet<>();
     private final Map<Integer, ByteArrayOutputStream> rowsByBucket = new HashMap<>();
 
-    public HomeMeasurements(List<Rate> rates) {
+    /** @param isUnmeasured whether the home was treated, and the program's source has no reading for that */
+    record HomeLine(LedgerLine line, boolean isUnmeasured) {}
+
+    public HomeMeasurements(List<Rate> rates, String defaultProgram) {
+        this.defaultProgram = defaultProgram;
         ratesByProgram = Maps.uniqueIndex(rates, Rate::getProgram);
     }
 
@@ -40,29 +49,72 @@ public final class HomeMeasurements {
         return homeId.isEmpty() ? "device:" + deviceId : homeId;
     }
 
-    /** Ignores the device if {@code program} has no rate. */
-    public void addParticipant(Participant device, String program, long deviceShedWh) {
-        if (ratesByProgram.containsKey(program)) {
-            addRow(LedgerLine.newBuilder()
-                    .setHomeId(resolveHomeId(device.homeId(), device.deviceId()))
-                    .setProgram(program)
-                    .setParticipation(
-                            device.treated()
-                                    ? Participation.PARTICIPATION_TREATED
-                                    : Participation.PARTICIPATION_CONTROL)
-                    .setMeasuredWh(deviceShedWh));
+    /** @param isMeasured whether {@code row} has an interval with a reading and a baseline */
+    public void addDeviceRow(ResultRow row, String program, boolean isMeasured) {
+        Participant device = row.participant();
+        MeasuredRow common = MeasuredRow.newBuilder().setIsMeasured(isMeasured).build();
+        addParticipant(device, program, common.toBuilder().setShedWh(row.computeOwnShedWh()));
+        for (OtherHome other : device.resolveOtherHomes()) {
+            addOtherHome(
+                    device,
+                    other,
+                    common.toBuilder()
+                            .setShedWh(other.shedWh())
+                            .setHasJoined(other.treated() && !other.homeId().equals(device.homeId())));
         }
     }
 
-    /** A home whose revenue meter is shared between regions is paid from its device rows instead. */
-    public void addPremisesRow(ResultRow row) {
-        if (row.participant().hasSharedMeter()) {
-            sharedHomeIds.add(row.participant().homeId());
+    /** As {@link #addDeviceRow}. The row also makes its homes take part, since it can be newer than the device rows. */
+    public void addPremisesRow(ResultRow row, String program, boolean isMeasured) {
+        Participant home = row.participant();
+        addParticipant(home, program, MeasuredRow.newBuilder());
+        home.resolveOtherHomes().forEach(other -> addOtherHome(home, other, MeasuredRow.newBuilder()));
+        if (home.treated()) {
+            addRow(MeasuredRow.newBuilder()
+                    .setHomeId(resolveHomeId(home.homeId(), home.deviceId()))
+                    .setIsPremises(true)
+                    .setIsShared(home.hasSharedMeter())
+                    .setIsMeasured(isMeasured)
+                    .setHasMissingReadings(row.flags().contains(ResultFlag.MISSING_READINGS))
+                    .setShedWh(row.shedWh()));
         }
-        addRow(LedgerLine.newBuilder()
-                .setHomeId(row.participant().homeId())
-                .setProgram(PREMISES_PROGRAM)
-                .setMeasuredWh(row.shedWh()));
+    }
+
+    /** Moves the rows of {@code other}, which has the same rates, to this object. */
+    public void addMeasurements(HomeMeasurements other) {
+        unratedPrograms.addAll(other.unratedPrograms);
+        other.rowsByBucket.forEach((bucket, rows) -> rowsByBucket.merge(bucket, rows, (own, added) -> {
+            own.writeBytes(added.toByteArray());
+            return own;
+        }));
+        other.rowsByBucket.clear();
+    }
+
+    /**
+     * Keeps the {@code booked} figures of the homes whose rows cannot all be read: those without a row so far, and those that pass
+     * {@code isInUnreadRegion}. Call it after the last row.
+     */
+    public void keepBookedHomes(Entitlements booked, Predicate<String> isInUnreadRegion) {
+        for (int bucket : booked.getBuckets()) {
+            Map<String, List<MeasuredRow>> rowsByHomeId = readRows(bucket);
+            for (LedgerLine line : booked.listLines(bucket)) {
+                if (!rowsByHomeId.containsKey(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId())) {
+                    addProgramRow(
+                            line.getProgram(),
+                            MeasuredRow.newBuilder()
+                                    .setHomeId(line.getHomeId())
+                                    .setIsBooked(true)
+                                    .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
+                                    .setIsMeasured(true)
+                                    .setShedWh(line.getMeasuredWh()));
+                }
+            }
+        }
+    }
+
+    /** Returns the programs that took part without a rate, and so are paid nothing. */
+    public SortedSet<String> getUnratedPrograms() {
+        return unratedPrograms;
     }
 
     Rate getRate(String program) {
@@ -74,62 +126,119 @@ public final class HomeMeasurements {
     }
 
     /** Returns one line for each home and program, in that order, with its participation and {@code measured_wh}. */
-    List<LedgerLine> listHomes(int bucket) {
-        ByteArrayOutputStream rows = rowsByBucket.get(bucket);
-        if (rows == null) {
-            return List.of();
-        }
-        Map<String, Map<String, LedgerLine>> sumsByHome = new TreeMap<>();
-        for (LedgerLine row : PaymentLedger.parseLines(ByteString.copyFrom(rows.toByteArray()))) {
-            sumsByHome
-                    .computeIfAbsent(row.getHomeId(), _ -> new TreeMap<>())
-                    .merge(row.getProgram(), row, HomeMeasurements::mergeRows);
-        }
-        return sumsByHome.values().stream()
-                .flatMap(sums -> applySources(sums).stream())
+    List<HomeLine> listHomes(int bucket) {
+        return readRows(bucket).values().stream()
+                .flatMap(rows -> applySources(rows).stream())
                 .toList();
+    }
+
+    private Map<String, List<MeasuredRow>> readRows(int bucket) {
+        ByteArrayOutputStream rows = rowsByBucket.get(bucket);
+        return rows == null
+                ? Map.of()
+                : parseMessage(MeasuredRowList.parser(), rows.toByteArray(), "The rows of a bucket")
+                        .getRowsList()
+                        .stream()
+                        .collect(Collectors.groupingBy(MeasuredRow::getHomeId, TreeMap::new, Collectors.toList()));
     }
 
     /**
      * The revenue meter includes every device of the home. So the home's first program with that source gets the premises figure,
-     * less what its programs with the device source measure, and further ones get 0.
+     * less what its programs with the device source measure, and further ones get 0. The device rows serve instead if the meter is
+     * shared between regions, or has no row because the device came from another home during the event.
      */
-    private List<LedgerLine> applySources(Map<String, LedgerLine> sumsByProgram) {
-        LedgerLine premises = sumsByProgram.remove(PREMISES_PROGRAM);
-        if (premises != null && sharedHomeIds.contains(premises.getHomeId())) {
-            return List.copyOf(sumsByProgram.values());
-        }
-        long remainingWh = premises == null
-                ? 0
-                : premises.getMeasuredWh()
-                        - sumsByProgram.values().stream()
-                                .filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource())
-                                .mapToLong(LedgerLine::getMeasuredWh)
-                                .sum();
-        List<LedgerLine> lines = new ArrayList<>();
-        for (LedgerLine sum : sumsByProgram.values()) {
-            if (getRate(sum.getProgram()).getIsPremisesSource()) {
-                lines.add(sum.toBuilder().setMeasuredWh(remainingWh).build());
+    private List<HomeLine> applySources(List<MeasuredRow> rows) {
+        boolean isBooked = rows.stream().anyMatch(MeasuredRow::getIsBooked);
+        Map<String, MeasuredRow> sumsByProgram = rows.stream()
+                .filter(row -> !row.getIsPremises() && row.getIsBooked() == isBooked)
+                .collect(Collectors.toMap(
+                        MeasuredRow::getProgram, row -> row, HomeMeasurements::mergeRows, TreeMap::new));
+        MeasuredRow premises = rows.stream()
+                .filter(MeasuredRow::getIsPremises)
+                .reduce(HomeMeasurements::mergeRows)
+                .orElse(MeasuredRow.getDefaultInstance());
+        boolean usesDeviceRows = isBooked
+                || premises.getIsShared()
+                || (!premises.getIsPremises() && rows.stream().anyMatch(MeasuredRow::getHasJoined));
+        long remainingWh = subtractDeviceShed(
+                premises,
+                sumsByProgram.values().stream()
+                        .filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource())
+                        .mapToLong(MeasuredRow::getShedWh)
+                        .sum());
+        List<HomeLine> lines = new ArrayList<>();
+        for (MeasuredRow sum : sumsByProgram.values()) {
+            if (!usesDeviceRows && getRate(sum.getProgram()).getIsPremisesSource()) {
+                lines.add(createLine(sum, remainingWh, premises.getIsMeasured()));
                 remainingWh = 0;
             } else {
-                lines.add(sum);
+                lines.add(createLine(sum, sum.getShedWh(), sum.getIsMeasured()));
             }
         }
         return lines;
     }
 
-    /** Concatenated messages parse as one, with all elements of their repeated field. */
-    private void addRow(LedgerLine.Builder row) {
-        rowsByBucket
-                .computeIfAbsent(PaymentLedger.computeBucket(row.getHomeId()), _ -> new ByteArrayOutputStream())
-                .writeBytes(LineList.newBuilder().addLines(row).build().toByteArray());
+    /** The device meters may have measured intervals that the revenue meter lacks. Those must add no negative Wh. */
+    private static long subtractDeviceShed(MeasuredRow premises, long deviceShedWh) {
+        if (!premises.getIsMeasured()) {
+            return 0;
+        }
+        long differenceWh = premises.getShedWh() - deviceShedWh;
+        return premises.getHasMissingReadings()
+                ? Math.max(differenceWh, Math.min(0, premises.getShedWh()))
+                : differenceWh;
     }
 
-    private static LedgerLine mergeRows(LedgerLine first, LedgerLine second) {
+    private static HomeLine createLine(MeasuredRow sum, long measuredWh, boolean isMeasured) {
+        return new HomeLine(
+                LedgerLine.newBuilder()
+                        .setHomeId(sum.getHomeId())
+                        .setProgram(sum.getProgram())
+                        .setParticipation(
+                                sum.getIsTreated()
+                                        ? Participation.PARTICIPATION_TREATED
+                                        : Participation.PARTICIPATION_CONTROL)
+                        .setMeasuredWh(measuredWh)
+                        .build(),
+                sum.getIsTreated() && !isMeasured);
+    }
 
-        return (first.getParticipation() == Participation.PARTICIPATION_TREATED ? first : second)
-                .toBuilder()
-                        .setMeasuredWh(first.getMeasuredWh() + second.getMeasuredWh())
-                        .build();
+    private void addParticipant(Participant participant, String program, MeasuredRow.Builder row) {
+        addProgramRow(
+                program,
+                row.setHomeId(resolveHomeId(participant.homeId(), participant.deviceId()))
+                        .setIsTreated(participant.treated()));
+    }
+
+    private void addOtherHome(Participant participant, OtherHome other, MeasuredRow.Builder row) {
+        addProgramRow(
+                other.program(),
+                row.setHomeId(resolveHomeId(other.homeId(), participant.deviceId()))
+                        .setIsTreated(other.treated()));
+    }
+
+    private void addProgramRow(String program, MeasuredRow.Builder row) {
+        row.setProgram(program.isEmpty() ? defaultProgram : program)
+                .setIsMeasured(row.getIsMeasured() && row.getIsTreated());
+        if (ratesByProgram.containsKey(row.getProgram())) {
+            addRow(row);
+        } else {
+            unratedPrograms.add(row.getProgram());
+        }
+    }
+
+    /** Concatenated messages parse as one, with all elements of their repeated field. */
+    private void addRow(MeasuredRow.Builder row) {
+        rowsByBucket
+                .computeIfAbsent(PaymentLedger.computeBucket(row.getHomeId()), _ -> new ByteArrayOutputStream())
+                .writeBytes(MeasuredRowList.newBuilder().addRows(row).build().toByteArray());
+    }
+
+    /** A merge sets each flag that either row has. */
+    private static MeasuredRow mergeRows(MeasuredRow first, MeasuredRow second) {
+        return first.toBuilder()
+                .mergeFrom(second)
+                .setShedWh(first.getShedWh() + second.getShedWh())
+                .build();
     }
 }

@@ -48,6 +48,16 @@ public final class MeterRegistry {
                 .orElse(List.of());
     }
 
+    /** Returns the other meters that the home of {@code period} has during it. The home's energy is the sum of all. */
+    public List<String> listConcurrentMeterIds(MeterPeriod period) {
+        return listHomePeriods(period.getHomeId()).stream()
+                .filter(other -> !other.getMeterId().equals(period.getMeterId())
+                        && other.getStartMillis() < period.getEndMillis()
+                        && other.getEndMillis() > period.getStartMillis())
+                .map(MeterPeriod::getMeterId)
+                .toList();
+    }
+
     /** Returns the periods of all meters of an account, sorted by start. */
     public List<MeterPeriod> listAccountPeriods(String accountId) {
         return accountMeters

@@ -34,6 +34,7 @@ record EntryApplier(RegionData data) {
         }
         data.headerStore.raiseTime(context.timeMillis());
         data.fragments.discardTimedOutEntries(context.timeMillis());
+        data.rosters.recordStarts(context);
         ControlResult success = context.createResult().build();
         return switch (entry.getEntryCase()) {
             case INITIALIZE_CELL_ID -> {

@@ -3,12 +3,14 @@ package io.gridshed.core.region;
 import io.gridshed.core.device.EarlierRecords;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EarlierRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces device records in one entry, without changing whom an event's result pays. */
 final class RecordWriter {
     private final RegionData data;
     private final EntryContext context;
 
+    private @Nullable Version5RecordSaver version5Saver;
     private boolean hasSavedScopes;
 
     RecordWriter(RegionData data, EntryContext context) {
@@ -25,17 +27,32 @@ final class RecordWriter {
             }
             DeviceRecord earlier = EarlierRecords.selectResultFields(stored);
             if (!earlier.equals(EarlierRecords.selectResultFields(record))) {
-                data.devices
-                        .getEarlierRecords()
-                        .addRecord(EarlierRecord.newBuilder()
-                                .setDeviceIndex(deviceIndex)
-                                .setEndLogIndex(context.logIndex())
-                                .setEndMillis(context.timeMillis())
-                                .setDevice(earlier)
-                                .build());
+                saveRecord(deviceIndex, earlier, record);
             }
         }
         data.devices.setRecord(deviceIndex, record);
+    }
+
+    private void saveRecord(int deviceIndex, DeviceRecord earlier, DeviceRecord record) {
+        if (data.version.isVersion5()) {
+            if (version5Saver == null) {
+                version5Saver = new Version5RecordSaver(data, context.timeMillis());
+            }
+            version5Saver.saveRecord(deviceIndex, earlier);
+            return;
+        }
+        data.devices
+                .getEarlierRecords()
+                .addRecord(EarlierRecord.newBuilder()
+                        .setDeviceIndex(deviceIndex)
+                        .setEndLogIndex(context.logIndex())
+                        .setEndMillis(context.timeMillis())
+                        .setDevice(earlier)
+                        .build());
+        if (!earlier.getHomeId().equals(record.getHomeId())
+                || !earlier.getProgram().equals(record.getProgram())) {
+            data.rosters.markChangedDevice(deviceIndex);
+        }
     }
 
     /** A sealed event has had its scope saved with the seal. */
@@ -49,6 +66,7 @@ final class RecordWriter {
     }
 
     private boolean hasBegun(RegionEvent event) {
-        return CommandTimes.getPlannedBeginMillis(event) <= context.timeMillis();
+        return CommandTimes.getPlannedBeginMillis(event) <= context.timeMillis()
+                || (!data.version.isVersion5() && event.getSpec().getPosition().getOccurrenceLogIndex() != 0);
     }
 }

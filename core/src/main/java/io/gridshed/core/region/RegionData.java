@@ -38,6 +38,7 @@ final class RegionData {
     final FeederLimitStore feederLimits = new FeederLimitStore();
     final TimeSeriesStore timeSeries = new TimeSeriesStore();
     final HeaderStore headerStore = new HeaderStore();
+    final RosterWriter rosters = new RosterWriter(this);
     final RecordStore store;
 
     RegionData(RecordStore store) {
@@ -60,7 +61,12 @@ final class RegionData {
     }
 
     /** Derives what a state of version 5 lacks. It may use only that state, so that a backup converts as a log does. */
-    private void convertVersion5() {}
+    private void convertVersion5() {
+        rosters.migrateOpenEvents(new EntryContext(
+                getHeader().getEpoch(),
+                getHeader().getAppliedIndex(),
+                getHeader().getLoggedTimeMillis()));
+    }
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
     RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {
@@ -109,6 +115,7 @@ final class RegionData {
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {
+                data.devices.getSavedRecords().flushPage();
                 data.restrictions.refreshIndexes();
                 data.events.finishRestore();
                 data.auditLog.finishRestore();
@@ -138,7 +145,12 @@ final class RegionData {
             case FEEDER_LIMITS -> feederLimits.putLimits(part.getFeederLimits());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case IMPORTED_COHORT -> importedPeriods.restoreCohort(part.getImportedCohort());
-            case EARLIER_RECORD -> devices.getEarlierRecords().addRecord(part.getEarlierRecord());
+            case CURTAILED_RECORD ->
+                devices.getSavedRecords()
+                        .addRecord(
+                                part.getCurtailedRecord().getEventId(),
+                                part.getCurtailedRecord().getDeviceIndex(),
+                                part.getCurtailedRecord().getDevice());
             case SCOPE_RECORD -> devices.getScopeRecords().putRecord(part.getScopeRecord());
             case DECISION_COPY -> decisionCopies.addCopy(part.getDecisionCopy());
             case HEADER, IS_END, PART_NOT_SET ->

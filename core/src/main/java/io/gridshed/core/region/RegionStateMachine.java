@@ -80,6 +80,8 @@ public final class RegionStateMachine implements RegionState {
         ControlResult result = new EntryApplier(data).applyEntry(logIndex, entry);
         data.periods.recordIssuedStates(logIndex, getLoggedTimeMillis());
         data.restrictions.refreshIndexes();
+        data.devices.getSavedRecords().flushPage();
+        data.rosters.recordChangedDevices(new EntryContext(getEpoch(), logIndex, getLoggedTimeMillis()));
         ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
         data.headerStore.setAppliedIndex(logIndex);
         notifyListeners(data.shadows.drainChangedDevices(), changedEvents);

@@ -1,7 +1,6 @@
 package io.gridshed.core.region;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
@@ -99,6 +98,7 @@ final class RoundApplier {
                                         RoaringBitmap.andNot(event.assignedDevices(), released),
                                         CommandTimes.getPlannedBeginMillis(event))
                         : changed);
+        data.rosters.recordRound(changed.event(), round, context);
         return context.createResult()
                 .setAddedCount(added.getCardinality())
                 .setReleasedCount(released.getCardinality())
@@ -308,25 +308,6 @@ final class RoundApplier {
                 changed.event().assignedDevices().getCardinality(),
                 round.getMeasurement());
         EventDesign design = EventDesigns.applyRound(tracked.event().design(), round, context.logIndex());
-        return changed.withRound(
-                appliedRound,
-                data.version.isVersion5() ? design : markRestrictedCandidates(tracked.event(), design),
-                createControllerState(tracked.event()));
-    }
-
-    /** No round selects a control, so only this checks the eligibility for which a control is paid. */
-    private EventDesign markRestrictedCandidates(RegionEvent event, EventDesign design) {
-        RoaringBitmap candidates;
-        if (round.hasDesign()
-                || event.rounds().getLast().change().timeMillis() < new CommandTimes(event).getStartMillis()) {
-            candidates = EventDesigns.findCandidates(design);
-        } else {
-            candidates = Bitmaps.decodeBitmap(design.getRestrictedCandidates());
-            candidates.or(EventDesigns.findCandidates(round.getLateDesign()));
-        }
-        RoaringBitmap restricted = Eligibility.findRestrictedDevices(data, event.getEventId(), candidates);
-        return design.toBuilder()
-                .setRestrictedCandidates(restricted.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(restricted))
-                .build();
+        return changed.withRound(appliedRound, design, createControllerState(tracked.event()));
     }
 }

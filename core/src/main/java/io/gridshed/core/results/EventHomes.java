@@ -1,16 +1,22 @@
 package io.gridshed.core.results;
 
 import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.ResultRow;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * An event's devices by the home that they had in it. A home is addressed by the index of its first such device, and a device
+ * An event's devices by the first home that they had in it. A home is addressed by the index of its first such device, and a device
  * without a home is one of its own. Immutable.
  */
 final class EventHomes {
@@ -19,15 +25,22 @@ final class EventHomes {
     private final RoaringBitmap firstDevices = new RoaringBitmap();
     private final RoaringBitmap allDevices;
     private final Int2IntMap nextDevices = new Int2IntOpenHashMap();
+    private final Map<String, List<IntervalRange>> joinedIntervalsByHomeId = new HashMap<>();
 
-    /** @param otherDevices each joins its home if one of {@code devices} is in it */
-    EventHomes(ParticipantRecords records, RoaringBitmap devices, RoaringBitmap otherDevices) {
+    /** @param otherDevices each joins its home if a participant is in it */
+    EventHomes(EventRoster roster, IntFunction<List<ResultRow>> readPublishedPage, RoaringBitmap otherDevices) {
+        RoaringBitmap devices = roster.getParticipants();
         nextDevices.defaultReturnValue(NO_DEVICE);
         allDevices = devices.clone();
         var homeIds = new DeviceIdTable();
         var lastDevices = new IntArrayList();
-        ObjIntConsumer<DeviceRecord> addDevice = (record, deviceIndex) -> {
-            String homeId = record.getHomeId();
+        ObjIntConsumer<RosterMember> addDevice = (member, deviceIndex) -> {
+            String homeId = member.getRecord().getHomeId();
+            member.listOtherHomes().stream()
+                    .filter(other -> other.treated() && !other.homeId().equals(homeId))
+                    .forEach(other -> joinedIntervalsByHomeId
+                            .computeIfAbsent(other.homeId(), _ -> new ArrayList<>())
+                            .add(other.intervals()));
             int homeIndex = homeId.isEmpty() ? DeviceIdTable.NOT_FOUND : homeIds.findIndex(homeId);
             if (homeIndex != DeviceIdTable.NOT_FOUND) {
                 nextDevices.put(lastDevices.set(homeIndex, deviceIndex), deviceIndex);
@@ -39,8 +52,8 @@ final class EventHomes {
                 }
             }
         };
-        records.forEachRecord(devices, addDevice);
-        records.forEachRecord(RoaringBitmap.andNot(otherDevices, devices), addDevice);
+        roster.forEachMember(devices, readPublishedPage, addDevice);
+        roster.forEachMember(RoaringBitmap.andNot(otherDevices, devices), readPublishedPage, addDevice);
     }
 
     RoaringBitmap getFirstDevices() {
@@ -49,6 +62,11 @@ final class EventHomes {
 
     RoaringBitmap getAllDevices() {
         return allDevices;
+    }
+
+    /** Returns the intervals in which the event curtailed a device in {@code homeId} that it had first curtailed in another home. */
+    List<IntervalRange> listJoinedIntervals(String homeId) {
+        return joinedIntervalsByHomeId.getOrDefault(homeId, List.of());
     }
 
     int[] listDevices(int firstDeviceIndex) {

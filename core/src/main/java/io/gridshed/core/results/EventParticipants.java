@@ -2,8 +2,8 @@ package io.gridshed.core.results;
 
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
-import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.RangeSet;
@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -53,7 +54,7 @@ public final class EventParticipants implements ParticipantPages {
     private final RoaringBitmap separatedDevices;
     private final EventCommands commands;
     private final EventUnits units;
-    private final ParticipantRecords records;
+    private final EventRoster roster;
     private final TreatedHomes treatedHomes;
     private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
@@ -87,16 +88,14 @@ public final class EventParticipants implements ParticipantPages {
         facts = parameters.resolveEventFacts();
 
         strata = Strata.fromDesign(event.design());
-        EventArms arms = EventArms.findArms(event, strata, parameters.method());
-        treated = arms.treated();
-        participants = arms.participants();
+        roster = new EventRoster(event, strata, registry, parameters);
+        treated = roster.getTreatedDevices();
+        participants = roster.getParticipants();
         separatedDevices = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         commands = new EventCommands(event, parameters);
         units = new EventUnits(registry.getUnits(), strata);
-        records = new ParticipantRecords(event, strata, registry);
-
-        treatedHomes = new TreatedHomes(registry, strata, records, treated);
+        treatedHomes = new TreatedHomes(roster, strata, registry.getUnits().getHomes());
         strataByPage = DevicePages.indexByPage(
                 IntStream.range(0, strata.getStratumCount()).boxed().toList(), strata::getMembers);
     }
@@ -148,8 +147,8 @@ public final class EventParticipants implements ParticipantPages {
     /**
      * Returns the participants of a page.
      *
-     * @param previousRows the same page of the preceding version. A device keeps the home, feeder, metering and unit that it
-     *     had there, so that a later change of the registry does not move a payment. See also {@link SignedCredit}.
+     * @param previousRows the same page of the preceding version. A device keeps the unit that it had there. See also
+     *     {@link EventRoster} and {@link SignedCredit}.
      */
     @Override
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
@@ -164,27 +163,27 @@ public final class EventParticipants implements ParticipantPages {
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
         Map<Integer, DeviceTimeline> timelines = ownership.buildTimelines(firstIndex);
-        Int2ObjectMap<DeviceRecord> pageRecords = records.readPage(participants, firstIndex);
         List<Participant> page = new ArrayList<>();
-        forEachSlot(
-                participants,
-                firstIndex,
-                slot -> page.add(createParticipant(
-                        firstIndex + slot,
-                        pageRecords.get(firstIndex + slot),
-                        stratumIndexes[slot],
-                        histories[slot],
-                        timelines.get(slot),
-                        previous[slot])));
-        page.removeIf(device -> !device.treated()
-                && previous[device.deviceIndex() - firstIndex] == null
-                && treatedHomes.containsDevice(device));
+        for (Int2ObjectMap.Entry<RosterMember> entry :
+                roster.readPage(participants, firstIndex, previousRows).int2ObjectEntrySet()) {
+            int deviceIndex = entry.getIntKey();
+            int slot = deviceIndex - firstIndex;
+            boolean hasRow = treated.contains(deviceIndex) || (roster.isMigrated() && previous[slot] != null);
+            (hasRow ? Optional.of(entry.getValue()) : treatedHomes.filterControl(entry.getValue(), deviceIndex))
+                    .ifPresent(enrolled -> page.add(createParticipant(
+                            deviceIndex,
+                            enrolled,
+                            stratumIndexes[slot],
+                            histories[slot],
+                            timelines.get(slot),
+                            previous[slot])));
+        }
         return page;
     }
 
     private Participant createParticipant(
             int deviceIndex,
-            DeviceRecord record,
+            RosterMember enrolled,
             int stratum,
             String history,
             @Nullable DeviceTimeline timeline,
@@ -197,7 +196,7 @@ public final class EventParticipants implements ParticipantPages {
                 stratum == NO_STRATUM ? event.design().getSurveyMillis() : strata.getSurveyMillis(stratum),
                 facts.findFirstInterval(stratum));
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
-        String metering = previous == null ? null : previous.metering();
+        DeviceRecord record = enrolled.getRecord();
 
         List<IntervalRange> unowned = listUnownedIntervals(deviceIndex);
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
@@ -217,22 +216,22 @@ public final class EventParticipants implements ParticipantPages {
         return new Participant(
                 member.deviceId(),
                 deviceIndex,
-                previous == null ? record.getHomeId() : previous.homeId(),
-                previous == null ? record.getFeeder() : previous.feeder(),
+                record.getHomeId(),
+                record.getFeeder(),
                 type.getExternalName(),
                 separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
                 mergeRanges(Iterables.concat(excluded, pauses, lost)),
-                metering == null
-                        ? MeteringKind.ALL.get(record.getMeteringKind()).getExternalName()
-                        : metering,
+                MeteringKind.ALL.get(record.getMeteringKind()).getExternalName(),
                 shares.handoverSeconds(),
                 hasShares ? intervalShares : null,
                 hasShares ? ownership.listSpans(member, timeline) : null,
                 hasShares ? findUnit(deviceIndex, previous) : null,
+                hasShares ? record.getProgram() : null,
                 hasShares
-                        ? requireNonNullElse(previous == null ? null : previous.program(), record.getProgram())
+                        ? ImmutableList.copyOf(Iterables.concat(
+                                enrolled.listOtherHomes(), treatedHomes.listOtherPrograms(deviceIndex)))
                         : null);
     }
 

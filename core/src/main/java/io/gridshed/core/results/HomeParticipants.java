@@ -4,13 +4,18 @@ import static io.gridshed.core.results.EventParticipants.NO_STRATUM;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.results.RosterMember.Enrollment;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.UnitSpan;
@@ -25,7 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -41,7 +48,8 @@ public final class HomeParticipants implements ParticipantPages {
     private final VerificationParameters parameters;
     private final Strata strata;
     private final EventUnits units;
-    private final ParticipantRecords records;
+    private final EventRoster roster;
+    private final IntFunction<List<ResultRow>> readPublishedPage;
     private final RoaringBitmap treated;
     private final EventHomes homes;
     private final EventCommands commands;
@@ -50,13 +58,19 @@ public final class HomeParticipants implements ParticipantPages {
     private final List<IntervalRange> pauses;
     private final Int2IntMap strataByFirstDevice = new Int2IntOpenHashMap();
 
-    /** The arguments are those of {@link EventParticipants}. */
+    /**
+     * The other arguments are those of {@link EventParticipants}.
+     *
+     * @param readPublishedPage returns, by page index, the newest published rows of homes and then of devices; see {@link EventRoster}
+     */
     public HomeParticipants(
             RegionEvent event,
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters,
-            List<IntervalRange> creditedIntervals) {
+            List<IntervalRange> creditedIntervals,
+            IntFunction<List<ResultRow>> readPublishedPage) {
+        this.readPublishedPage = readPublishedPage;
         this.event = event;
         this.registry = registry;
         this.parameters = parameters;
@@ -65,12 +79,11 @@ public final class HomeParticipants implements ParticipantPages {
         strata = Strata.fromDesign(event.design());
         units = new EventUnits(registry.getUnits(), strata);
         commands = new EventCommands(event, parameters);
-        EventArms arms = EventArms.findArms(event, strata, parameters.method());
-        treated = arms.treated();
-        records = new ParticipantRecords(event, strata, registry);
+        roster = new EventRoster(event, strata, registry, parameters);
+        treated = roster.getTreatedDevices();
         homes = new EventHomes(
-                records,
-                arms.participants(),
+                roster,
+                readPublishedPage,
                 RoaringBitmap.or(
                         otherEvents.stream().map(RegionEvent::selectedDevices).iterator()));
         ownership = new IntervalOwnership(event, otherEvents, homes.getAllDevices(), parameters);
@@ -81,9 +94,10 @@ public final class HomeParticipants implements ParticipantPages {
                         strataByFirstDevice.put(firstIndex, findStratum(firstIndex, separated, substrata)));
     }
 
+    /** Includes the pages that have only further devices of homes, so that a comparison with device rows covers them. */
     @Override
     public int countPages() {
-        return DevicePages.countPages(homes.getFirstDevices());
+        return DevicePages.countPages(roster.getParticipants());
     }
 
     @Override
@@ -91,17 +105,16 @@ public final class HomeParticipants implements ParticipantPages {
         var firstDevices = new IntArrayList();
         DevicePages.forEachSlot(
                 homes.getFirstDevices(), pageIndex * PAGE_SIZE, slot -> firstDevices.add(pageIndex * PAGE_SIZE + slot));
-        int[] representatives =
-                firstDevices.intStream().map(this::findRepresentative).toArray();
-        Int2ObjectMap<DeviceRecord> pageRecords = new Int2ObjectOpenHashMap<>();
-        records.forEachRecord(
-                RoaringBitmap.bitmapOfUnordered(representatives.clone()),
-                (record, deviceIndex) -> pageRecords.put(deviceIndex, record));
-        List<Participant> page = new ArrayList<>();
-        for (int index = 0; index < representatives.length; index++) {
-            page.add(createParticipant(firstDevices.getInt(index), pageRecords.get(representatives[index])));
-        }
-        return page;
+        var devices = new RoaringBitmap();
+        firstDevices.forEach((int firstIndex) -> devices.add(homes.listDevices(firstIndex)));
+        Int2ObjectMap<RosterMember> members = new Int2ObjectOpenHashMap<>();
+        roster.forEachMember(devices, readPublishedPage, (member, deviceIndex) -> members.put(deviceIndex, member));
+        Int2ObjectMap<Participant> previous = new Int2ObjectOpenHashMap<>();
+        previousRows.forEach(row -> previous.put(row.participant().deviceIndex(), row.participant()));
+        return firstDevices
+                .intStream()
+                .mapToObj(firstIndex -> createParticipant(firstIndex, members, previous.get(firstIndex)))
+                .toList();
     }
 
     /** Returns the home's devices that are in this event, or were selected by another. */
@@ -116,11 +129,8 @@ public final class HomeParticipants implements ParticipantPages {
         for (int deviceIndex : homes.listDevices(firstIndex)) {
             isSeparated |= separated.contains(deviceIndex);
             strata.findStratum(deviceIndex)
-                    .ifPresent(stratum -> strataByUnit.merge(
-                            Objects.requireNonNullElse(
-                                    units.findUnit(deviceIndex), new UnitSpan(deviceIndex, deviceIndex)),
-                            stratum,
-                            Math::min));
+                    .ifPresent(stratum ->
+                            strataByUnit.merge(findDrawnUnit(deviceIndex, firstIndex, stratum), stratum, Math::min));
         }
         if (strataByUnit.isEmpty()) {
             return NO_STRATUM;
@@ -134,6 +144,16 @@ public final class HomeParticipants implements ParticipantPages {
                         .findFirst()
                         .orElseThrow()
                 + strata.getStratumCount() * substrata.computeIfAbsent(substratum, _ -> substrata.size());
+    }
+
+    /** The strata say which devices were drawn with their home, whatever has been imported since. */
+    private UnitSpan findDrawnUnit(int deviceIndex, int firstIndex, int stratum) {
+        if (strata.isOfSharedHomes(stratum)) {
+            return new UnitSpan(firstIndex, Integer.MAX_VALUE);
+        }
+        return Objects.requireNonNullElse(
+                registry.getUnits().isGrouped(deviceIndex) ? units.findUnit(deviceIndex) : null,
+                new UnitSpan(deviceIndex, deviceIndex));
     }
 
     /** Returns the device whose feeder and program the home's row has: its first treated one, or else its first. */
@@ -167,8 +187,42 @@ public final class HomeParticipants implements ParticipantPages {
                 .toList());
     }
 
-    private Participant createParticipant(int firstIndex, DeviceRecord record) {
+    /** Returns the intervals that the home's meter cannot measure because of a change of home. */
+    private List<IntervalRange> listChangedIntervals(
+            String homeId, int[] selected, Int2ObjectMap<RosterMember> members) {
+        if (selected.length == 0) {
+            return homes.listJoinedIntervals(homeId);
+        }
+        RangeSet<Integer> vacant = TreeRangeSet.create(List.of(Range.all()));
+        for (int deviceIndex : selected) {
+            vacant.removeAll(IntervalRange.toRangeSet(members.get(deviceIndex).listOtherHomes().stream()
+                            .filter(other -> !other.homeId().equals(homeId))
+                            .map(OtherHome::intervals)
+                            .toList())
+                    .complement());
+        }
+        vacant.removeAll(IntervalRange.toRangeSet(homes.listJoinedIntervals(homeId)));
+        return IntervalRange.fromRangeSet(vacant);
+    }
+
+    /** Returns the further homes and programs of the home's participants. The revenue meter cannot divide the shed among them. */
+    private List<OtherHome> listOtherHomes(int[] devices, DeviceRecord record, Int2ObjectMap<RosterMember> members) {
+        return IntStream.of(devices)
+                .filter(roster.getParticipants()::contains)
+                .mapToObj(members)
+                .flatMap(member -> member.enrollments().stream())
+                .filter(enrollment -> !enrollment.hasSamePayee(record))
+                .map(enrollment -> new Enrollment(
+                                enrollment.record(), enrollment.isTreated(), RosterMember.NO_INTERVALS)
+                        .toOtherHome())
+                .distinct()
+                .toList();
+    }
+
+    private Participant createParticipant(
+            int firstIndex, Int2ObjectMap<RosterMember> members, @Nullable Participant previous) {
         int[] devices = homes.listDevices(firstIndex);
+        DeviceRecord record = members.get(findRepresentative(firstIndex)).getRecord();
         int[] selected = IntStream.of(devices).filter(treated::contains).toArray();
         int stratum = strataByFirstDevice.get(firstIndex);
         var member = new IntervalOwnership.Member(
@@ -183,7 +237,8 @@ public final class HomeParticipants implements ParticipantPages {
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(lost, intervalShares);
-        List<IntervalRange> unowned = listUnownedIntervals(devices);
+        List<IntervalRange> unowned = EventParticipants.mergeRanges(Iterables.concat(
+                listUnownedIntervals(devices), listChangedIntervals(record.getHomeId(), selected, members)));
         ownership.addExclusions(unowned, intervalShares);
         return new Participant(
                 member.deviceId(),
@@ -199,12 +254,15 @@ public final class HomeParticipants implements ParticipantPages {
                 shares.handoverSeconds(),
                 intervalShares,
                 List.of(),
-                IntStream.of(devices)
-                        .filter(registry.getUnits()::isGrouped)
-                        .boxed()
-                        .findFirst()
-                        .map(units::findUnit)
-                        .orElse(null),
-                record.getProgram());
+                previous != null
+                        ? previous.unit()
+                        : IntStream.of(devices)
+                                .filter(registry.getUnits()::isGrouped)
+                                .boxed()
+                                .findFirst()
+                                .map(units::findUnit)
+                                .orElse(null),
+                record.getProgram(),
+                listOtherHomes(devices, record, members));
     }
 }

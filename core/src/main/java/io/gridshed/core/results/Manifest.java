@@ -5,7 +5,7 @@ import java.time.Instant;
 /** An element of a hash chain of result versions. */
 public sealed interface Manifest permits RegionalManifest, EventManifest {
     /** Identifies the manifest fields and the row encoding of new versions. Every earlier one stays readable. */
-    int FORMAT_VERSION = 3;
+    int FORMAT_VERSION = 4;
 
     int formatVersion();
 

@@ -58,6 +58,15 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         return after.shedWh() - (before == null ? 0 : before.shedWh());
     }
 
+    /** Returns the difference for each home that either row names. */
+    public Map<String, Long> divideDifferenceByHome() {
+        Map<String, Long> differences = after.divideShedByHome();
+        if (before != null) {
+            before.divideShedByHome().forEach((homeId, shedWh) -> differences.merge(homeId, -shedWh, Long::sum));
+        }
+        return differences;
+    }
+
     /** Compares the same page of two versions; {@code earlier} is null if the region had no version. */
     public static List<RowChange> listChanges(@Nullable VersionPage earlier, VersionPage later) {
         Map<Integer, ResultRow> earlierRows = Maps.uniqueIndex(
@@ -84,7 +93,7 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         earlierRows.forEach((deviceIndex, before) -> {
             if (before.participant().treated() && !laterIndexes.contains(deviceIndex)) {
                 var empty = new ResultRow(
-                        before.participant(),
+                        before.participant().withOtherHomes(List.of()),
                         before.method(),
                         0,
                         0,
@@ -104,7 +113,7 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
     }
 
     private static boolean haveEqualFigures(ResultRow before, ResultRow after) {
-        return before.shedWh() == after.shedWh()
+        return before.divideShedByHome().equals(after.divideShedByHome())
                 && before.meteredWh() == after.meteredWh()
                 && before.reboundWh() == after.reboundWh()
                 && Objects.requireNonNullElse(before.ramps(), RampShed.NONE)

@@ -10,6 +10,7 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.CurtailedSpan;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
@@ -17,6 +18,8 @@ import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.UnitSpan;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -67,7 +70,8 @@ public final class RowCodec {
             "interval_shares",
             "curtailed_spans",
             "unit",
-            "program");
+            "program",
+            "other_homes");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
@@ -75,6 +79,9 @@ public final class RowCodec {
 
     private static final List<String> VERSION_1_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("metering"));
     private static final List<String> VERSION_2_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("interval_shares"));
+    private static final List<String> VERSION_3_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("other_homes"));
+    private static final Pattern HOME_PATTERN =
+            Pattern.compile("(treated|control):(\\d+\\.\\.\\d+):(-?\\d+):([^:]*):([^:]*)");
     private static final Pattern SHARE_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\d+)/(\\d+):(\\d+)");
     private static final Pattern SPAN_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\w+)");
     private static final int MAX_BYTES_PER_CHAR = 3;
@@ -91,6 +98,7 @@ public final class RowCodec {
         return switch (formatVersion) {
             case 1 -> VERSION_1_COLUMNS;
             case 2 -> VERSION_2_COLUMNS;
+            case 3 -> VERSION_3_COLUMNS;
             default -> COLUMNS;
         };
     }
@@ -138,6 +146,9 @@ public final class RowCodec {
             UnitSpan unit = participant.unit();
             fields.add(unit == null ? "" : unit.first() + ".." + unit.last());
             fields.add(Strings.nullToEmpty(participant.program()));
+            if (participant.otherHomes() != null) {
+                fields.add(formatList(participant.resolveOtherHomes(), RowCodec::formatHome));
+            }
         }
         return fields;
     }
@@ -164,7 +175,8 @@ public final class RowCodec {
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseShare) : null,
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null,
                         sharingField.hasNext() ? parseUnit(sharingField.next()) : null,
-                        sharingField.hasNext() ? sharingField.next() : null),
+                        sharingField.hasNext() ? sharingField.next() : null,
+                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseHome) : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),
@@ -266,6 +278,27 @@ public final class RowCodec {
         List<String> limits = Splitter.on("..").splitToList(text);
         checkArgument(limits.size() == 2, "%s='%s' is not START..END", column, text);
         return new IntervalRange(Integer.parseInt(limits.getFirst()), Integer.parseInt(limits.getLast()));
+    }
+
+    private static String formatHome(OtherHome home) {
+        return String.join(
+                ":",
+                home.treated() ? TREATED_ARM : CONTROL_ARM,
+                home.intervals().start() + ".." + home.intervals().end(),
+                Long.toString(home.shedWh()),
+                URLEncoder.encode(home.homeId(), UTF_8),
+                URLEncoder.encode(home.program(), UTF_8));
+    }
+
+    private static OtherHome parseHome(String text) {
+        Matcher matcher = HOME_PATTERN.matcher(text);
+        checkArgument(matcher.matches(), "other_homes='%s' is not ARM:START..END:SHED_WH:HOME_ID:PROGRAM", text);
+        return new OtherHome(
+                URLDecoder.decode(matcher.group(4), UTF_8),
+                URLDecoder.decode(matcher.group(5), UTF_8),
+                matcher.group(1).equals(TREATED_ARM),
+                parseRange("other_homes", matcher.group(2)),
+                Long.parseLong(matcher.group(3)));
     }
 
     private static String formatShare(IntervalShare share) {

@@ -35,6 +35,12 @@ public enum TableId {
     SMALL_EVENT_DEVICES(15),
     /** Device index, log index: {@code EarlierRecord}. */
     EARLIER_RECORDS(16),
+    /** Event identifier, a zero byte, entry index: {@code RosterEntry}. */
+    ROSTER_ENTRIES(24),
+    /** First device index: {@code SavedRecordPage}. */
+    SAVED_RECORD_PAGES(25),
+    /** The identifier of an event in such a page: the same. */
+    SAVED_RECORD_EVENTS(26),
 
     // The center's state.
     /** Request identifier: {@code Decision}. */

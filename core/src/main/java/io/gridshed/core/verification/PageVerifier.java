@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a {@link Verifier} over one page: turns each device's baseline and readings into its row. */
@@ -147,7 +148,7 @@ final class PageVerifier {
         }
         int readingCount = hasher.getReadingCount();
         return new ResultRow(
-                participant,
+                divideShed(participant, credited, periods),
                 estimate.method(),
                 credited == null ? 0 : shed.roundedWh(),
                 meteredWh,
@@ -161,6 +162,24 @@ final class PageVerifier {
                 readingCount,
                 hasher.finishHash(),
                 parameters.usesFirstMethodVersion() ? null : ramps);
+    }
+
+    /** Sets the shed of each other home. A range at an end of the window includes the long rows that extend it. */
+    private Participant divideShed(Participant participant, @Nullable Baseline credited, Positions periods) {
+        if (participant.resolveOtherHomes().isEmpty()) {
+            return participant;
+        }
+        IntUnaryOperator toPosition = offset -> offset <= 0
+                ? periods.windowStart()
+                : offset >= positions.countWindowIntervals() ? periods.windowEnd() : positions.windowStart() + offset;
+        return participant.withOtherHomes(participant.resolveOtherHomes().stream()
+                .map(home -> home.withShed(computeShed(
+                                credited,
+                                toPosition.applyAsInt(home.intervals().start()),
+                                toPosition.applyAsInt(home.intervals().end()),
+                                /* ditherWh= */ 0)
+                        .roundedWh()))
+                .toList());
     }
 
     private Difference computeShed(@Nullable Baseline baseline, int start, int end, double ditherWh) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param curtailedSpans in time order, if another event curtails participants during the window; null before method version 4
  * @param unit the devices that were randomized together with this one; null if there is none, and before method version 4
  * @param program empty if the device has none; null before method version 4
+ * @param otherHomes null before format version 4
  */
 public record Participant(
         String deviceId,
@@ -36,7 +37,8 @@ public record Participant(
         @Nullable List<IntervalShare> intervalShares,
         @Nullable List<CurtailedSpan> curtailedSpans,
         @Nullable UnitSpan unit,
-        @Nullable String program) {
+        @Nullable String program,
+        @Nullable List<OtherHome> otherHomes) {
     public static final String BATTERY_TYPE = "battery";
 
     /** The {@code deviceType} and {@code metering} of a home, which has the identifier and index of its first device. */
@@ -68,7 +70,8 @@ public record Participant(
                 List.of(),
                 List.of(),
                 /* unit= */ null,
-                /* program= */ "");
+                /* program= */ "",
+                List.of());
     }
 
     public Participant withUnit(@Nullable UnitSpan newUnit) {
@@ -87,7 +90,8 @@ public record Participant(
                 intervalShares,
                 curtailedSpans,
                 newUnit,
-                program);
+                program,
+                otherHomes);
     }
 
     public Participant withMetering(String newMetering) {
@@ -106,7 +110,32 @@ public record Participant(
                 intervalShares,
                 curtailedSpans,
                 unit,
-                program);
+                program,
+                otherHomes);
+    }
+
+    public Participant withOtherHomes(List<OtherHome> newOtherHomes) {
+        return new Participant(
+                deviceId,
+                deviceIndex,
+                homeId,
+                feeder,
+                deviceType,
+                stratum,
+                treated,
+                commands,
+                excludedIntervals,
+                metering,
+                handoverSeconds,
+                intervalShares,
+                curtailedSpans,
+                unit,
+                program,
+                newOtherHomes);
+    }
+
+    public List<OtherHome> resolveOtherHomes() {
+        return otherHomes == null ? List.of() : otherHomes;
     }
 
     public boolean hasContradictedMeters() {

@@ -2,7 +2,9 @@ package io.gridshed.core.verification;
 
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,23 @@ public record ResultRow(
     public ResultRow {
         // The iteration order is part of the row's hash.
         flags = Sets.immutableEnumSet(flags);
+    }
+
+    /** Returns the part of {@code shedWh} that belongs to the row's own home and program. */
+    public long computeOwnShedWh() {
+        return shedWh
+                - participant.resolveOtherHomes().stream()
+                        .mapToLong(OtherHome::shedWh)
+                        .sum();
+    }
+
+    /** Returns a new map that divides {@code shedWh} among the homes in which the device was treated. */
+    public Map<String, Long> divideShedByHome() {
+        Map<String, Long> shedByHomeId = new TreeMap<>(Map.of(participant.homeId(), computeOwnShedWh()));
+        participant.resolveOtherHomes().stream()
+                .filter(OtherHome::treated)
+                .forEach(home -> shedByHomeId.merge(home.homeId(), home.shedWh(), Long::sum));
+        return shedByHomeId;
     }
 
     /** Returns the intervals of the window that belong to this event. */

@@ -25,13 +25,17 @@ class HomeMeasurementsTest {
         "premises_in_several_regions, premises_in_several_regions, 700"
     })
     void paysAHomeWithASharedMeterFromItsDeviceRows(String firstMetering, String secondMetering, long expectedWh) {
-        var measurements = new HomeMeasurements(List.of(
-                Rate.newBuilder().setProgram(PROGRAM).setIsPremisesSource(true).build()));
-        for (ResultRow row : List.of(
-                createPremisesRow("north-1", firstMetering, 1000),
-                createPremisesRow("south-1", secondMetering, 1200))) {
-            measurements.addParticipant(row.participant(), PROGRAM, 350);
-            measurements.addPremisesRow(row);
+        var measurements = new HomeMeasurements(
+                List.of(Rate.newBuilder()
+                        .setProgram(PROGRAM)
+                        .setIsPremisesSource(true)
+                        .build()),
+                PROGRAM);
+        for (ResultRow row :
+                List.of(createRow("north-1", firstMetering, 1000), createRow("south-1", secondMetering, 1200))) {
+            measurements.addDeviceRow(
+                    createRow(row.participant().deviceId(), "metered", 350), PROGRAM, /* isMeasured= */ true);
+            measurements.addPremisesRow(row, PROGRAM, /* isMeasured= */ true);
         }
 
         var entitlements = new EventEntitlements(measurements);
@@ -44,7 +48,7 @@ class HomeMeasurementsTest {
                 .containsExactly(expectedWh);
     }
 
-    private static ResultRow createPremisesRow(String deviceId, String metering, long shedWh) {
+    private static ResultRow createRow(String deviceId, String metering, long shedWh) {
         var home = new Participant(
                 deviceId,
                 0,
@@ -60,7 +64,8 @@ class HomeMeasurementsTest {
                 List.of(),
                 List.of(),
                 /* unit= */ null,
-                PROGRAM);
+                PROGRAM,
+                List.of());
         return new ResultRow(
                 home,
                 BaselineMethod.CONTROL_GROUP,

@@ -47,6 +47,7 @@ final class RegionFixture {
     final RegionStateMachine state = new RegionStateMachine();
     long nowMillis = START_MILLIS;
     long centerSequence;
+    int formatVersion = RegionStateMachine.FORMAT.currentVersion();
 
     /** Whether a moved or removed device confirms its release before its ownership period gets an end. */
     boolean confirmsDepartures = true;
@@ -95,7 +96,7 @@ final class RegionFixture {
 
     @CanIgnoreReturnValue
     ControlResult applyEntry(Consumer<ControlEntry.Builder> setContent) {
-        ControlEntry.Builder entry = RegionStateMachine.createEntry(nowMillis);
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(nowMillis).setFormatVersion(formatVersion);
         setContent.accept(entry);
         return state.applyEntry(state.getAppliedIndex() + 1, entry.build());
     }
@@ -233,8 +234,18 @@ final class RegionFixture {
     List<Participant> listParticipants(
             String eventId, BaselineMethod method, int readingIntervalSeconds, List<ResultRow> previousRows) {
         RegionEvent event = getEvent(eventId);
+        VerificationParameters parameters = createParameters(eventId, method, readingIntervalSeconds);
+        List<RegionEvent> otherEvents = state.getEvents().stream()
+                .filter(other -> !other.getEventId().equals(eventId))
+                .toList();
+        return new EventParticipants(event, otherEvents, state.getRegistry(), parameters)
+                .listParticipants(0, previousRows);
+    }
+
+    VerificationParameters createParameters(String eventId, BaselineMethod method, int readingIntervalSeconds) {
+        RegionEvent event = getEvent(eventId);
         EventWindow window = EventWindow.computeWindow(event, readingIntervalSeconds);
-        VerificationParameters parameters = new VerificationParameters(
+        return new VerificationParameters(
                         method,
                         Instant.ofEpochMilli(window.startMillis()),
                         Instant.ofEpochMilli(window.endMillis()),
@@ -245,10 +256,5 @@ final class RegionFixture {
                         0,
                         1)
                 .withEventFacts(EventParticipants.describeEvent(event, readingIntervalSeconds, nowMillis));
-        List<RegionEvent> otherEvents = state.getEvents().stream()
-                .filter(other -> !other.getEventId().equals(eventId))
-                .toList();
-        return new EventParticipants(event, otherEvents, state.getRegistry(), parameters)
-                .listParticipants(0, previousRows);
     }
 }

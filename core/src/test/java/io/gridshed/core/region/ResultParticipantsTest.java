@@ -3,6 +3,7 @@ package io.gridshed.core.region;
 import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
@@ -14,9 +15,11 @@ import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.HomeParticipants;
 import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultRow;
@@ -430,6 +433,85 @@ class ResultParticipantsTest {
         assertThat(listRows("A")).contains("d2 second control");
     }
 
+    @Test
+    void keepsAControlThatOptsOutBetweenTheStartAndTheNextRound() {
+        region.deliverEvent(createTimedSpec("A", 5, 10));
+        region.applyRound(planSurveyedRound("A", 4, 0, 0).setNotBeforeMillis(toMillis(5)));
+        advanceTo(toMillis(5) + 3000);
+        region.reportOptOut(2, 1, /* isOptedOut= */ true);
+        region.addDevices("A");
+
+        assertThat(listRows("A")).contains("d2 h1 control");
+    }
+
+    @Test
+    void omitsACandidateThatIsOfflineOrOutOfScopeFromTheStartOn() {
+        region.applyEntry(entry -> entry.getPresenceBuilder()
+                .setReportingDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOfRange(0, 4))));
+        region.deliverEvent(createTimedSpec("A", 5, 10));
+        region.applyRound(planSurveyedRound("A", 4, 0, 1).setNotBeforeMillis(toMillis(5)));
+        region.applyEntry(
+                entry -> entry.getPresenceBuilder().setSilentDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(2))));
+        region.deliverEvent(createTimedSpec("A", 5, 10)
+                .setRevision(2)
+                .setScope(EventScope.newBuilder()
+                        .addDeviceTypes(0)
+                        .addDeviceTypes(1)
+                        .addDeviceTypes(2)));
+        advanceTo(toMillis(5));
+        region.addDevices("A");
+
+        assertThat(listRows("A")).containsExactly("d0 h0 control", "d1 h0 treated");
+    }
+
+    @Test
+    void namesTheProgramOfAnUnselectedDeviceInTheRowOfItsTreatedHome() {
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(1).setProgram("other").build()));
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        region.applyRound(planSurveyedRound("A", 4, SurveyCells.FIRST_HOME_CELL, 0));
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d2 h1 control", "d3 h1 control");
+        assertThat(getParticipant("A").resolveOtherHomes())
+                .extracting(OtherHome::homeId, OtherHome::program)
+                .containsExactly(tuple("h0", "other"));
+    }
+
+    @Test
+    void listsTheControlsOfADayMatchingMethod() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        startSurveyedEvent("A", 4, 0, 1);
+
+        assertThat(listParticipants("A", BaselineMethod.CAISO_10_IN_10))
+                .extracting(Participant::treated)
+                .containsExactly(true, true, false, false);
+    }
+
+    @Test
+    void leavesOutOfBothRevenueMetersTheIntervalsOfADeviceThatWasCurtailedInASecondHome() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        startSurveyedEvent("A", 4, 0);
+        advanceTo(toMillis(4));
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(0).setHomeId("h1").build()));
+        region.addDevices("A", 0);
+        advanceTo(toMillis(100));
+
+        var homes = new HomeParticipants(
+                region.getEvent("A"),
+                List.of(),
+                region.state.getRegistry(),
+                region.createParameters("A", BaselineMethod.CONTROL_GROUP, 60),
+                List.of(),
+                _ -> List.of());
+
+        assertThat(homes.listParticipants(0, List.of()))
+                .extracting(Participant::homeId, Participant::treated, Participant::excludedIntervals)
+                .containsExactly(
+                        tuple("h0", true, List.of(new IntervalRange(4, 10))),
+                        tuple("h1", false, List.of(new IntervalRange(4, 10))));
+    }
+
     private List<String> listRows(String eventId) {
         return listParticipants(eventId, BaselineMethod.CONTROL_GROUP).stream()
                 .map(row -> "%s %s %s".formatted(row.deviceId(), row.homeId(), row.treated() ? "treated" : "control"))
@@ -509,7 +591,8 @@ class ResultParticipantsTest {
                 /* intervalShares= */ null,
                 /* curtailedSpans= */ null,
                 /* unit= */ null,
-                /* program= */ null);
+                /* program= */ null,
+                /* otherHomes= */ null);
         for (int count = 0; count < 2; count++) {
             var row = new ResultRow(
                     participant,

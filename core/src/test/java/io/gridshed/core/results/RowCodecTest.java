@@ -8,6 +8,7 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.CurtailedSpan;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
@@ -33,7 +34,8 @@ class RowCodecTest {
                     List.of(new IntervalShare(-2, 3, 40_000, 300_000, 7)),
                     List.of(new CurtailedSpan(-30, 40, CurtailedSpan.Source.FINISHED)),
                     new UnitSpan(5, 9),
-                    "cooling"),
+                    "cooling",
+                    List.of(new OtherHome("Straße 1: a%", "", true, new IntervalRange(3, 5), -7))),
             BaselineMethod.PJM_4_OF_5,
             -12,
             400,
@@ -68,9 +70,9 @@ class RowCodecTest {
     @Test
     void keepsTheCanonicalText() {
         assertThat(String.join("|", RowCodec.formatFields(ROW)))
-                .isEqualTo(
-                        "=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
-                                + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7|-30..40:finished|5..9|cooling");
+                .isEqualTo("=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
+                        + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7|-30..40:finished|5..9|cooling"
+                        + "|treated:3..5:-7:Stra%C3%9Fe+1%3A+a%25:");
         assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
     }
 }

@@ -13,6 +13,7 @@ import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.ParticipantPages;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
@@ -30,6 +31,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,18 +118,34 @@ final class VersionCalculator implements AutoCloseable {
                 Stream.concat(lostWindows, sealedWindows).toList());
     }
 
-    PageSharing.Inputs createInputs(ControlCut cut, StoredReadings readings, @Nullable PublishedVersion previous) {
+    /** @param versions the event's, oldest first */
+    PageSharing.Inputs createInputs(ControlCut cut, StoredReadings readings, List<PublishedVersion> versions) {
+        IntFunction<List<ResultRow>> readPublishedPage =
+                pageIndex -> Stream.of(MeterSource.PREMISES, MeterSource.DEVICES)
+                        .flatMap(source -> findNewestVersion(versions, source).stream())
+                        .flatMap(version -> version.readRows(pageIndex).stream())
+                        .toList();
         DeviceRegistry registry = control.getState().getRegistry();
         VerificationParameters parameters = readings.parameters();
         var credited = cut.lost.listCreditedIntervals(parameters);
         ParticipantPages participants = parameters.resolveSource() == MeterSource.PREMISES
                 ? new MeterComparison(
-                        runtime.runComputation(
-                                () -> new HomeParticipants(cut.event, cut.otherEvents, registry, parameters, credited)),
+                        runtime.runComputation(() -> new HomeParticipants(
+                                cut.event, cut.otherEvents, registry, parameters, credited, readPublishedPage)),
                         readings,
                         registry)
                 : new EventParticipants(cut.event, cut.otherEvents, registry, parameters, credited);
-        return new PageSharing.Inputs(cut, participants, readings, previous);
+        return new PageSharing.Inputs(
+                cut,
+                participants,
+                readings,
+                findNewestVersion(versions, parameters.resolveSource()).orElse(null));
+    }
+
+    private static Optional<PublishedVersion> findNewestVersion(List<PublishedVersion> versions, MeterSource source) {
+        return versions.reversed().stream()
+                .filter(version -> version.getManifest().parameters().resolveSource() == source)
+                .findFirst();
     }
 
     /** Runs {@code computation} at the workers' low priority. */

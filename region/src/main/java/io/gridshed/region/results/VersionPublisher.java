@@ -206,10 +206,7 @@ final class VersionPublisher implements AutoCloseable {
 
     private PageSharing.Inputs createInputs(VersionCalculator.ControlCut cut, StoredReadings readings) {
         return calculator.createInputs(
-                cut,
-                readings,
-                findNewestVersion(
-                        cut.event().getEventId(), readings.parameters().resolveSource()));
+                cut, readings, store.getVersions(cut.event().getEventId()));
     }
 
     /** Runs {@code computation} after the waiting ones, on current state, if the event's inputs are intact. */
@@ -351,13 +348,6 @@ final class VersionPublisher implements AutoCloseable {
                 method.source() == MeterSource.PREMISES ? premises.getIntervalSeconds() : source.getIntervalSeconds();
         return calculator.createParameters(
                 cut, method, gridSeconds, store.getVersions(cut.event().getEventId()));
-    }
-
-    private @Nullable PublishedVersion findNewestVersion(String eventId, MeterSource meterSource) {
-        return store.getVersions(eventId).reversed().stream()
-                .filter(version -> version.getManifest().parameters().resolveSource() == meterSource)
-                .findFirst()
-                .orElse(null);
     }
 
     /** The center changes a method only after each region's view, so this also keeps an early request from settling on no readings. */

@@ -9,6 +9,8 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EarlierRecord;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.RegionalManifest;
@@ -21,13 +23,16 @@ import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.Verifier;
 import io.gridshed.core.verification.Verifier.Explanation;
+import io.gridshed.server.results.proto.PageView;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads pages, differences and proofs of published versions. Callers complete a read barrier first. */
 record VersionReader(ResultStore store, ReadingSource source, PremisesSource premises, DeviceRegistry registry) {
@@ -35,7 +40,10 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
     Record readPage(ReadPageRequest request) {
         PublishedVersion version = getVersion(request.getEventId(), request.getVersion(), request.getExpectedHash());
         int pageIndex = request.getPageIndex();
-        int pageCount = version.getManifest().pageCount();
+        PublishedVersion base = findBaseVersion(request);
+        int pageCount = Math.max(
+                version.getManifest().pageCount(),
+                base == null ? 0 : base.getManifest().pageCount());
         if (pageIndex < 0 || pageIndex >= pageCount) {
             throw reportNotFound("page=%d does not exist; page_count=%d".formatted(pageIndex, pageCount));
         }
@@ -50,17 +58,21 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
                         rows,
                         Lists.transform(explainRows(version, rows, version.readControlSums()), Explanation::readings));
             case PAGE_VIEW_CHANGES -> {
-                int baseVersion =
-                        request.getBaseVersion() < 0 ? findPrecedingNumber(request) : request.getBaseVersion();
-                VersionPage earlier = null;
-                if (baseVersion > 0) {
-                    PublishedVersion base = getVersion(request.getEventId(), baseVersion);
-                    earlier = new VersionPage(base.getManifest(), base.readRows(pageIndex));
-                }
+                VersionPage earlier =
+                        base == null ? null : new VersionPage(base.getManifest(), base.readRows(pageIndex));
                 yield new ResultResponses.Changes(
                         RowChange.listChanges(earlier, new VersionPage(version.getManifest(), rows)));
             }
         };
+    }
+
+    /** Returns the version that a request for changes compares with. Its rows can lie beyond the later version's last page. */
+    private @Nullable PublishedVersion findBaseVersion(ReadPageRequest request) {
+        if (request.getView() != PageView.PAGE_VIEW_CHANGES) {
+            return null;
+        }
+        int number = request.getBaseVersion() < 0 ? findPrecedingNumber(request) : request.getBaseVersion();
+        return number > 0 ? getVersion(request.getEventId(), number) : null;
     }
 
     DeviceProof createProof(ProofRequest request) {
@@ -96,11 +108,14 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
         if (deviceIndex == DeviceIdTable.NOT_FOUND || manifest.parameters().resolveSource() == MeterSource.DEVICES) {
             return deviceIndex;
         }
-        String homeId = registry.streamEarlierRecords(deviceIndex, deviceIndex + 1)
-                .filter(earlier -> earlier.getEndMillis()
-                        >= manifest.parameters().windowStart().toEpochMilli())
-                .findFirst()
-                .map(earlier -> earlier.getDevice().getHomeId())
+        String homeId = Optional.ofNullable(registry.readSavedRecords(manifest.eventId(), deviceIndex, deviceIndex + 1)
+                        .get(deviceIndex))
+                .or(() -> registry.streamEarlierRecords(deviceIndex, deviceIndex + 1)
+                        .filter(earlier -> earlier.getEndMillis()
+                                >= manifest.parameters().windowStart().toEpochMilli())
+                        .findFirst()
+                        .map(EarlierRecord::getDevice))
+                .map(DeviceRecord::getHomeId)
                 .orElse(registry.getHomeId(deviceIndex));
         for (int pageIndex = deviceIndex / Verifier.PAGE_SIZE; pageIndex >= 0 && !homeId.isEmpty(); pageIndex--) {
             for (ResultRow row : version.readRows(pageIndex)) {

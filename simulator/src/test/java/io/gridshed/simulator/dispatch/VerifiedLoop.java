@@ -212,7 +212,7 @@ final class VerifiedLoop {
                 .filter(other -> !other.getEventId().equals(event.getEventId()))
                 .toList();
         ParticipantPages pages = source == MeterSource.PREMISES
-                ? new HomeParticipants(event, others, region.state.getRegistry(), parameters, List.of())
+                ? new HomeParticipants(event, others, region.state.getRegistry(), parameters, List.of(), _ -> List.of())
                 : new EventParticipants(event, others, region.state.getRegistry(), parameters);
         List<Participant> participants = IntStream.range(0, pages.countPages())
                 .boxed()

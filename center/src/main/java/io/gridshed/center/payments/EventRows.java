@@ -1,0 +1,146 @@
+package io.gridshed.center.payments;
+
+import io.gridshed.client.payments.ProgramRate;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.payments.HomeMeasurements;
+import io.gridshed.core.payments.proto.Rate;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads the rows from which one event is paid, region by region. */
+final class EventRows {
+    /** @param errorsByRegion why the rows of a region are not in {@code homes} */
+    record Measurements(HomeMeasurements homes, SortedMap<String, String> errorsByRegion) {}
+
+    private final ResultSource results;
+    private final DeviceDirectory directory;
+    private final List<ResultVersion> versions;
+
+    /** @param versions the event's, oldest first; not empty */
+    EventRows(ResultSource results, DeviceDirectory directory, List<ResultVersion> versions) {
+        this.results = results;
+        this.directory = directory;
+        this.versions = versions;
+    }
+
+    /** Returns the newest version in which a region has {@code source}. */
+    Optional<ResultVersion> findNewestVersion(MeterSource source) {
+        return versions.reversed().stream()
+                .filter(version -> version.regions().stream().anyMatch(regional -> hasSource(regional, source)))
+                .findFirst();
+    }
+
+    /** Returns whether each region's newest version has {@code source}. */
+    boolean isSettledOn(MeterSource source) {
+        return versions.getLast().regions().stream().allMatch(regional -> hasSource(regional, source));
+    }
+
+    /** @param includesUnbegunRegions whether a region pays in which the event never began */
+    Measurements readMeasurements(List<Rate> rates, boolean includesUnbegunRegions) {
+        SortedSet<String> regions = new TreeSet<>();
+        if (versions.getLast().event().manifest().totals().treatedCount() > 0) {
+            versions.getLast().regions().stream()
+                    .filter(regional -> includesUnbegunRegions || hasBegun(regional))
+                    .forEach(regional -> regions.add(regional.manifest().region()));
+        }
+        SortedMap<String, String> errorsByRegion = new TreeMap<>();
+        var homes = new HomeMeasurements(rates, ProgramRate.DEFAULT_PROGRAM);
+        for (String region : regions) {
+            var regional = new HomeMeasurements(rates, ProgramRate.DEFAULT_PROGRAM);
+            try {
+                readRegion(region, regional);
+                homes.addMeasurements(regional);
+            } catch (StatusRuntimeException e) {
+                errorsByRegion.put(region, String.valueOf(e.getMessage()));
+            }
+        }
+        return new Measurements(homes, errorsByRegion);
+    }
+
+    private void readRegion(String region, HomeMeasurements homes) {
+        for (MeterSource source : MeterSource.values()) {
+            List<PublishedManifest<RegionalManifest>> newestFirst = versions.reversed().stream()
+                    .flatMap(version -> version.regions().stream())
+                    .filter(regional -> regional.manifest().region().equals(region) && hasSource(regional, source))
+                    .toList();
+            if (newestFirst.isEmpty()) {
+                continue;
+            }
+            VerificationParameters parameters =
+                    newestFirst.getFirst().manifest().parameters();
+            Stream.concat(streamRows(newestFirst.getFirst()), streamEarlierControls(newestFirst))
+                    .forEach(row -> {
+                        boolean isMeasured = row.countMeasuredIntervals(parameters) > 0
+                                || row.countExpectedIntervals(parameters) == 0
+                                || row.shedWh() != 0;
+                        if (source == MeterSource.DEVICES) {
+                            homes.addDeviceRow(row, getProgram(row.participant()), isMeasured);
+                        } else {
+                            homes.addPremisesRow(row, getProgram(row.participant()), isMeasured);
+                        }
+                    });
+        }
+    }
+
+    /** Before format version 4, a day-matching version has no control rows, so those of an earlier method have the controls' credit. */
+    private Stream<ResultRow> streamEarlierControls(List<PublishedManifest<RegionalManifest>> newestFirst) {
+        if (hasControlRows(newestFirst.getFirst())) {
+            return Stream.empty();
+        }
+        return newestFirst.stream()
+                .filter(EventRows::hasControlRows)
+                .limit(1)
+                .flatMap(this::streamRows)
+                .filter(row -> !row.participant().treated());
+    }
+
+    private Stream<ResultRow> streamRows(PublishedManifest<RegionalManifest> regional) {
+        return IntStream.range(0, regional.manifest().pageCount())
+                .mapToObj(page -> results.readRows(regional, page))
+                .flatMap(List::stream);
+    }
+
+    /** A row before method version 4 has no program. */
+    private String getProgram(Participant device) {
+        String program = device.program();
+        if (program != null) {
+            return program;
+        }
+        int index = directory.findDeviceIndex(device.deviceId());
+        return index == DeviceIdTable.NOT_FOUND
+                ? ""
+                : directory.getRecord(index).getProgram();
+    }
+
+    private static boolean hasControlRows(PublishedManifest<RegionalManifest> regional) {
+        return regional.manifest().formatVersion() >= 4
+                || regional.manifest().parameters().method() == BaselineMethod.CONTROL_GROUP;
+    }
+
+    /** Returns false if the region cancelled or ended the event before its start, and before any pre-cooling. */
+    private static boolean hasBegun(PublishedManifest<RegionalManifest> regional) {
+        VerificationParameters parameters = regional.manifest().parameters();
+        return parameters.countWindowIntervals() > 0
+                || Boolean.TRUE.equals(parameters.resolveEventFacts().hasPrecooling());
+    }
+
+    private static boolean hasSource(PublishedManifest<RegionalManifest> regional, MeterSource source) {
+        return regional.manifest().parameters().resolveSource() == source;
+    }
+}
