@@ -13,7 +13,6 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.server.region.proto.DeliverEventResponse;
-import io.gridshed.server.region.proto.RegionStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -79,15 +78,6 @@ public final class EventCell {
     public synchronized boolean hasEnded(String eventId) {
         advanceTime();
         return state.findEvent(eventId).filter(event -> !event.isOpen()).isPresent();
-    }
-
-    /** Returns the part of the status that asks for confirmations. */
-    synchronized RegionStatus describeConfirmations() {
-        advanceTime();
-        return RegionStatus.newBuilder()
-                .setRegionTimeMillis(clock.getAsLong())
-                .addAllUnconfirmedEventIds(state.listUnconfirmedEventIds(clock.getAsLong()))
-                .build();
     }
 
     synchronized List<LocalAuditRecord> listLocalActions(long afterSequence) {

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     volatile ReturnForecast returnForecast = ReturnForecast.getDefaultInstance();
     public volatile double capacityWatts = 1e6;
+    public volatile BiConsumer<EventSpec, EventPlan.Builder> editQuotedPlan = (_, _) -> {};
 
     public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
@@ -113,10 +115,6 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                                                 .getEpoch())
                         .setLastCenterSequence(getLastSequence())
                         .addAllUnfinishedEventIds(Sets.difference(events.keySet(), endedEventIds))
-                        .mergeFrom(
-                                eventCell == null
-                                        ? RegionStatus.getDefaultInstance()
-                                        : eventCell.describeConfirmations())
                         .setLastLocalActionSequence(
                                 eventCell == null
                                         ? 0
@@ -137,6 +135,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
             return;
         }
         var quote = CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).setPlan(createPlan());
+        editQuotedPlan.accept(spec, quote.getPlanBuilder());
         sendResponse(observer, quote::build);
     }
 

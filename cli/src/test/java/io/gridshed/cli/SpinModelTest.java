@@ -32,7 +32,6 @@ class SpinModelTest {
             "release_token.pml",
             "restart.pml",
             "restart_five_voters.pml",
-            "resume.pml",
             "selection.pml",
             "upgrade.pml",
             "vendor.pml");

@@ -250,6 +250,8 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                         StepViews.describeSteps(remainingSteps, EventStep::getWatts)),
                 operation);
         if (operation.hasCreateEvent()) {
+            // Nobody can confirm this request, so a forecast that the shed will not last must not refuse it.
+            operation.getCreateEventBuilder().getEventBuilder().clearSustainedCapacityWatts();
             findGuardLimits(program).ifPresent(operation.getCreateEventBuilder()::setGuardLimits);
         }
     }

@@ -78,23 +78,10 @@ final class CellSupervisor {
                 mergeLocalActions(link.getCallTimeout());
             }
             correctEvents(status);
-            confirmEvents(status);
             if (cellBeforeCall.getCellId().equals(cell.getCellId())
                     && cell.getRollback() == Rollback.ROLLBACK_NONE
                     && !status.getIsRebuilding()) {
                 recordFinishes(known.unfinishedEventIds(), status);
-            }
-        }
-    }
-
-    /** The barrier keeps a deposed leader from confirming an event that its successor has cancelled. */
-    private void confirmEvents(RegionStatus status) {
-        if (status.getUnconfirmedEventIdsCount() > 0) {
-            for (EventSpec spec : replica.readCurrentState(state -> EventReconciliation.listConfirmations(
-                    state, link.getRegion(), status.getUnconfirmedEventIdsList(), status.getRegionTimeMillis()))) {
-                RejectedChangeException.checkAccepted(
-                        link.getRegion(),
-                        link.deliverEvent(spec, link.getCallTimeout()).getResult());
             }
         }
     }

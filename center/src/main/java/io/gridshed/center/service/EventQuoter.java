@@ -23,6 +23,7 @@ import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.EventAmendment;
 import io.gridshed.core.center.EventGuards;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
@@ -44,7 +45,6 @@ import io.gridshed.core.plan.PlanSolver;
 import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
@@ -123,20 +123,18 @@ public final class EventQuoter {
 
     /** Adds the quotes for {@code scope} to the amend in {@code operation}, unless the event has that scope. A wrong scope makes it a refusal. */
     public void prepareScopeChange(EventRecord current, Scope scope, OperatorRequest.Builder operation) {
-        EventRecord.Builder draft = setScope(current.toBuilder(), scope);
-        if (draft.build().equals(current)) {
+        if (setScope(current.toBuilder(), scope).build().equals(current)) {
             return;
         }
-        AmendEvent amend = operation.getAmendEvent();
         long nowMillis = replica.getEpochMillis();
+        EventRecord.Builder draft =
+                setScope(EventAmendment.previewAmend(current, operation.getAmendEvent(), nowMillis).toBuilder(), scope);
         draft.setStartMillis(Math.max(nowMillis, draft.getStartMillis()))
-                .setEndMillis(Math.max(
-                        draft.getStartMillis() + 1, amend.hasEndMillis() ? amend.getEndMillis() : draft.getEndMillis()))
-                .setPriority(amend.hasPriority() ? amend.getPriority() : draft.getPriority())
+                .setEndMillis(Math.max(draft.getStartMillis() + 1, draft.getEndMillis()))
                 .clearLeftOutRegions()
                 .clearAmendedValues();
-        if (amend.getReplacesAllSteps()) {
-            EventSchedules.setSteps(draft, amend.getStepsList(), /* hasBegun= */ false, nowMillis);
+        if (draft.getStepsCount() > 0) {
+            EventSchedules.setSteps(draft, draft.getStepsList(), /* hasBegun= */ false, nowMillis);
         }
         quoteDraft(draft.build(), null, operation)
                 .map(quotes -> createCreation(draft.build(), quotes))
@@ -164,47 +162,41 @@ public final class EventQuoter {
         }
     }
 
-    /** Adds the action and the limits of {@code request} to the amend in {@code operation}, with the restore window that new limits need. */
+    /**
+     * Adds the action and the limits of {@code request} to the amend in {@code operation}, with the restore window that new limits
+     * need. It becomes a refusal if it is unconfirmed, and makes the return exceed a limit.
+     */
     void prepareShapeChange(EventRecord current, AmendRequest request, OperatorRequest.Builder operation) {
         AmendEvent.Builder amend = operation.getAmendEventBuilder();
-        EventRecord.Builder draft = returns.setShape(current.toBuilder().clearActions(), request.getLoadShape());
-        if (draft.hasActions()) {
-            amend.setActions(draft.getActions());
+        EventRecord.Builder shape = returns.setShape(EventRecord.newBuilder(), request.getLoadShape());
+        if (shape.hasActions()) {
+            amend.setActions(shape.getActions());
         }
-        if (request.maxReboundMw() == null && request.maxRampMwPerMinute() == null) {
+        if (shape.hasReturnLimits()) {
+            amend.setReturnLimits(shape.getReturnLimits());
+        }
+        long nowMillis = replica.getEpochMillis();
+        EventRecord amended = AmendedReturns.previewAmend(current, amend, nowMillis);
+        boolean isGuarded = !Boolean.TRUE.equals(request.confirm());
+        boolean hasFeederLimits = replica.readState(
+                state -> !state.getPolicies().getFeederLimits().isEmpty());
+        if (!shape.hasReturnLimits()
+                && !(isGuarded
+                        && ReturnQuoter.hasGuardedLimits(amended, hasFeederLimits)
+                        && AmendedReturns.mayRaiseReturn(current, amended, nowMillis))) {
             return;
         }
-        // A running event is planned as a new one of its whole length, which ends with as much deferred energy.
-        long startMillis = amend.hasStartMillis() ? amend.getStartMillis() : current.getStartMillis();
-        long durationMillis =
-                Math.max(1, (amend.hasEndMillis() ? amend.getEndMillis() : current.getEndMillis()) - startMillis);
-        draft.setStartMillis(Math.max(replica.getEpochMillis(), startMillis));
-        draft.clearSteps()
-                .setEndMillis(draft.getStartMillis()
-                        + Math.min(
-                                durationMillis,
-                                current.getStepsCount() == 0
-                                        ? EventTable.MAX_DURATION_MILLIS
-                                        : EventSchedules.computeLongestShedMillis(current)))
-                .setTargetWatts(
-                        amend.hasTargetWatts()
-                                ? amend.getTargetWatts()
-                                : amend.getStepsList().stream()
-                                        .mapToLong(EventStep::getWatts)
-                                        .max()
-                                        .orElse(current.getTargetWatts()))
-                .setRestoreWindowMillis(amend.getRestoreWindowMillis());
+        Set<String> regions = AmendedReturns.listRegions(current, amend);
+        Optional<EventRecord> remainder = AmendedReturns.createRemainder(amended, nowMillis);
         Map<String, CapacityQuote> quotes =
-                fetchQuotes(draft.build(), current.getSharesMap().keySet()).byRegion();
-        // A region that does not answer may need the present window.
-        long minWindowMillis = quotes.size() < current.getSharesCount()
-                        || !current.getReturnLimits().hasMinWindowMillis()
-                ? current.getRestoreWindowMillis()
-                : current.getReturnLimits().getMinWindowMillis();
-        EventRecord event =
-                returns.chooseWindow(draft.build(), minWindowMillis, quotes, amend.hasRestoreWindowMillis());
-        amend.setReturnLimits(event.getReturnLimits()).setRestoreWindowMillis(event.getRestoreWindowMillis());
-        if (!Boolean.TRUE.equals(request.confirm())) {
+                remainder.isPresent() ? fetchQuotes(remainder.get(), regions).byRegion() : Map.of();
+        EventRecord event = remainder.orElse(amended);
+        if (shape.hasReturnLimits()) {
+            event = returns.chooseAmendedWindow(
+                    event, quotes, quotes.size() == regions.size(), amend.hasRestoreWindowMillis());
+            amend.setReturnLimits(event.getReturnLimits()).setRestoreWindowMillis(event.getRestoreWindowMillis());
+        }
+        if (isGuarded) {
             refuseUnmetLimits(event, quotes, operation);
         }
     }
@@ -212,12 +204,19 @@ public final class EventQuoter {
     private void refuseUnmetLimits(
             EventRecord event, Map<String, CapacityQuote> quotes, OperatorRequest.Builder operation) {
         if (ReturnQuoter.mayHaveWarnings(event, quotes)) {
-            List<String> warnings = ReturnQuoter.listWarnings(
-                    event, ReturnQuoter.sumReturns(returns.fetchPlans(event, ReturnQuoter.splitTarget(event, quotes))));
-            if (!warnings.isEmpty()) {
-                operation.setRefusal(EventGuards.requireConfirmation(warnings, getGuardLimits())
-                        .getRefusal());
-            }
+            refuseWarnings(
+                    ReturnQuoter.listWarnings(
+                            event,
+                            ReturnQuoter.sumReturns(
+                                    returns.fetchPlans(event, ReturnQuoter.splitTarget(event, quotes)))),
+                    operation);
+        }
+    }
+
+    private void refuseWarnings(List<String> warnings, OperatorRequest.Builder operation) {
+        if (!warnings.isEmpty()) {
+            operation.setRefusal(
+                    EventGuards.requireConfirmation(warnings, getGuardLimits()).getRefusal());
         }
     }
 
@@ -305,9 +304,7 @@ public final class EventQuoter {
                 .forEach((region, quote) ->
                         regions.add(describeQuote(region, draft.getScope(), quote, shares.getOrDefault(region, 0L))));
         EventRecord quoted = addQuotes(draft, quotes);
-        double sustainedWatts = quotes.byRegion().values().stream()
-                .mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts())
-                .sum();
+        double sustainedWatts = quoted.getSustainedCapacityWatts();
         Plan plan = isComplete ? sumPlans(plans) : null;
         return new EventPreview(
                 RegionViews.toMegawatts(draft.getTargetWatts()),
@@ -349,9 +346,7 @@ public final class EventQuoter {
             @Nullable Instant start, @Nullable Boolean confirm, OperatorRequest.Builder operation) {
         findStartWarning(start)
                 .filter(_ -> !Boolean.TRUE.equals(confirm))
-                .ifPresent(warning ->
-                        operation.setRefusal(EventGuards.requireConfirmation(List.of(warning), getGuardLimits())
-                                .getRefusal()));
+                .ifPresent(warning -> refuseWarnings(List.of(warning), operation));
         return operation.hasRefusal();
     }
 
@@ -370,6 +365,9 @@ public final class EventQuoter {
                 .addAllLeftOutRegions(quotes.unreachableRegions())
                 .setQuotedCapacityWatts(answers.stream()
                         .mapToDouble(CapacityQuote::getCapacityWatts)
+                        .sum())
+                .setSustainedCapacityWatts(answers.stream()
+                        .mapToDouble(RegionShares::getSustainedWatts)
                         .sum())
                 .setUnreportedRatedWatts(answers.stream()
                         .mapToDouble(CapacityQuote::getUnreportedRatedWatts)
@@ -486,6 +484,8 @@ public final class EventQuoter {
 
     /** Leaves out the regions without the named feeders and substations, so that their state cannot delay the event. */
     private ScopeResolution resolveScope(EventRecord draft) {
+        // The configuration follows the log, and must have every region that was added.
+        replica.awaitBarrier();
         draft.getNamedRegionsList().forEach(links::getLink);
         Set<String> regions = new TreeSet<>(
                 draft.getNamedRegionsCount() > 0

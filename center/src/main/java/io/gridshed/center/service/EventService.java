@@ -1,9 +1,11 @@
 package io.gridshed.center.service;
 
+import com.google.common.collect.Lists;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
@@ -16,11 +18,11 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
-import io.gridshed.client.operator.LoadShape;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
+import io.gridshed.core.center.EventGuards;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
@@ -43,10 +45,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Previews, creates, amends, cancels and reads events. */
 public final class EventService {
+    private final Supplier<ClusterConfig> getConfig;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
@@ -59,6 +63,7 @@ public final class EventService {
 
     public EventService(
             Supplier<ClusterConfig> getConfig, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.getConfig = getConfig;
         this.settings = settings;
         this.replica = replica;
         this.links = links;
@@ -118,22 +123,24 @@ public final class EventService {
             amendment.setGuardLimits(quoter.getGuardLimits());
         }
 
-        // A request may repeat the event's start, which changes nothing however long ago it was.
-        boolean isStartUnchanged = amendment.hasStartMillis()
-                && replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
-                        .filter(event -> event.getStartMillis() == amendment.getStartMillis())
-                        .isPresent();
-        if (isStartUnchanged || !quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
-            operation.setAmendEvent(amendment);
-            Scope scope = request.scope();
-            if (scope != null) {
-                replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
-                        .ifPresent(event -> quoter.prepareScopeChange(event, scope, operation));
-            }
-            if (operation.hasAmendEvent() && !request.getLoadShape().equals(LoadShape.NONE)) {
-                replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
-                        .ifPresent(event -> quoter.prepareShapeChange(event, request, operation));
-            }
+        operation.setAmendEvent(amendment);
+        EventRecord current = replica.readCurrentState(
+                        state -> state.getEvents().findEvent(eventId))
+                .orElse(null);
+        if (current == null) {
+            return;
+        }
+        EventGuards.findRequestedStart(current, amendment.build(), replica.getEpochMillis())
+                .ifPresent(startMillis -> {
+                    var _ = quoter.refuseUnconfirmedStart(
+                            Instant.ofEpochMilli(startMillis), request.confirm(), operation);
+                });
+        Scope scope = request.scope();
+        if (scope != null && operation.hasAmendEvent()) {
+            quoter.prepareScopeChange(current, scope, operation);
+        }
+        if (operation.hasAmendEvent()) {
+            quoter.prepareShapeChange(current, request, operation);
         }
     }
 
@@ -143,8 +150,8 @@ public final class EventService {
                 .setEventId(eventId)
                 .setRampMillis(request.getRampMillis())
                 .setIsImmediate(!request.isRampLimited());
-        return runRequest(
-                caller, "cancel_event", List.of(eventId, request), operation -> operation.setCancelEvents(cancel));
+        return explainPendingCancel(runRequest(
+                caller, "cancel_event", List.of(eventId, request), operation -> operation.setCancelEvents(cancel)));
     }
 
     /** Cancels every event that exists when the request commits. */
@@ -152,7 +159,23 @@ public final class EventService {
         CancelEvents.Builder cancel = CancelEvents.newBuilder()
                 .setRampMillis(request.getRampMillis())
                 .setIsImmediate(!request.isRampLimited());
-        return runRequest(caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel));
+        return explainPendingCancel(
+                runRequest(caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel)));
+    }
+
+    private OperationResponse explainPendingCancel(OperationResponse response) {
+        return response.pendingRegions().isEmpty()
+                ? response
+                : response.withAddedDetail(
+                        "Until the cancel arrives, each of these regions follows the whole schedule, also after a gap. To stop it now, send the cancel to its own API: %s."
+                                .formatted(response.pendingRegions().stream()
+                                        .map(region -> "--site %s, or %s"
+                                                .formatted(
+                                                        region,
+                                                        Lists.transform(
+                                                                getConfig.get().getSiteNodes(region),
+                                                                NodeConfig::getOperatorUri)))
+                                        .collect(Collectors.joining("; "))));
     }
 
     /**

@@ -12,12 +12,12 @@ import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.FollowedShares;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.CommandedLoad;
 import io.gridshed.core.plan.PlanSolver;
 import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
@@ -40,7 +40,7 @@ final class EventViews {
     static EventSummary summarizeEvent(EventRecord event, long nowMillis) {
         EventState state = getState(event, nowMillis);
         long targetWatts = state == EventState.ACTIVE || state == EventState.PAUSED
-                ? getStepWatts(event, nowMillis)
+                ? EventSchedules.getTargetWatts(event, nowMillis)
                 : event.getTargetWatts();
         double fraction = (double) targetWatts / Math.max(1, event.getTargetWatts());
         return new EventSummary(
@@ -65,13 +65,6 @@ final class EventViews {
                 ReturnViews.describeShape(EventTable.createSpec(event, "", Share.getDefaultInstance())));
     }
 
-    private static long getStepWatts(EventRecord event, long nowMillis) {
-        return EventSteps.findShedStep(EventSchedules.listSteps(event), nowMillis)
-                .filter(step -> step.getStartMillis() <= nowMillis)
-                .map(EventStep::getWatts)
-                .orElse(0L);
-    }
-
     static EventStatus describeStatus(
             EventRecord event,
             List<RegionEventStatus> regions,
@@ -83,16 +76,17 @@ final class EventViews {
         List<RegionEventStatus> measured =
                 regions.stream().filter(region -> region.measuredMw() != null).toList();
         double shortfallMw =
-                isRunning ? computeShortfallMw(event, RegionViews.toWatts(summary.targetMw()), regions) : 0;
+                isRunning ? computeShortfallMw(event, RegionViews.toWatts(summary.targetMw()), regions, nowMillis) : 0;
         Plan plan = isRunning
                 ? sumPlans(event, regions, shortfallMw > (1 - PlanSolver.SUSTAINABLE_FRACTION) * summary.targetMw())
                 : null;
-        List<String> unmeasuredRegions = event.getSharesMap().keySet().stream()
-                .filter(name -> regions.stream()
-                        .noneMatch(region -> region.region().equals(name)
-                                && (region.measuredMw() != null || region.selectedCount() == 0)))
-                .sorted()
-                .toList();
+        List<String> unmeasuredRegions =
+                Maps.filterValues(event.getSharesMap(), share -> !hasLeftScope(share)).keySet().stream()
+                        .filter(name -> regions.stream()
+                                .noneMatch(region -> region.region().equals(name)
+                                        && (region.measuredMw() != null || region.selectedCount() == 0)))
+                        .sorted()
+                        .toList();
         return new EventStatus(
                 summary,
                 sumMegawatts(regions, RegionEventStatus::measuredMw),
@@ -126,10 +120,11 @@ final class EventViews {
     }
 
     /**
-     * A region without a measurement counts with its share. A region that cancelled locally counts with nothing, and
-     * the others do not take over its share. Nor do they take over what a limit on commanded load withholds.
+     * A region without a measurement counts with the share that it is known to follow. One in which the event is over counts
+     * with nothing, and the others do not take over its share. Nor do they take over what a limit on commanded load withholds.
      */
-    private static double computeShortfallMw(EventRecord event, long stepWatts, List<RegionEventStatus> regions) {
+    private static double computeShortfallMw(
+            EventRecord event, long stepWatts, List<RegionEventStatus> regions, long nowMillis) {
         double stepFraction = (double) stepWatts / Math.max(1, event.getTargetWatts());
         Map<String, RegionEventStatus> statuses = Maps.uniqueIndex(regions, RegionEventStatus::region);
         double openShareWatts = 0;
@@ -141,19 +136,31 @@ final class EventViews {
                 double deliverableWatts = (double) RegionViews.toWatts(status.shareMw() - status.shortfallMw());
                 openShareWatts += deliverableWatts;
                 capacityWatts += deliverableWatts;
-            } else if (!EventTable.isClosed(share) && (status == null || !status.isCancelledLocally())) {
+            } else if (!EventTable.isClosed(share)
+                    && !share.getIsFinished()
+                    && (status == null || !status.isCancelledLocally())) {
+                double shareWatts = status != null && status.revision() >= share.getRevision()
+                        ? stepFraction * share.getWatts()
+                        : Math.min(
+                                stepFraction * share.getWatts(),
+                                FollowedShares.computeWatts(event, entry.getKey(), nowMillis));
                 Double capacityMw = status == null ? null : status.capacityMw();
-                openShareWatts += stepFraction * share.getWatts();
-                capacityWatts += capacityMw == null ? stepFraction * share.getWatts() : RegionViews.toWatts(capacityMw);
+                openShareWatts += shareWatts;
+                capacityWatts += capacityMw == null ? shareWatts : RegionViews.toWatts(capacityMw);
             }
         }
         return RegionViews.toMegawatts(Math.max(0, stepWatts - Math.min(openShareWatts, capacityWatts)));
     }
 
+    private static boolean hasLeftScope(Share share) {
+        return share.getIsOutOfScope() && !EventTable.isUndelivered(share);
+    }
+
     /** Returns null unless every region that still runs the event has a plan. */
     private static @Nullable Plan sumPlans(
             EventRecord event, List<RegionEventStatus> regions, boolean hasPresentShortfall) {
-        Set<String> openRegions = Maps.filterValues(event.getSharesMap(), share -> !EventTable.isClosed(share))
+        Set<String> openRegions = Maps.filterValues(
+                        event.getSharesMap(), share -> !EventTable.isClosed(share) && !share.getIsOutOfScope())
                 .keySet();
         List<Plan> plans = regions.stream()
                 .filter(region -> openRegions.contains(region.region()))
@@ -212,7 +219,9 @@ final class EventViews {
         EventState state = isCancelled
                 ? EventState.CANCELLED
                 : EventState.computeState(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);
-        return state == EventState.ACTIVE && event.getStepsCount() > 0 && getStepWatts(event, nowMillis) == 0
+        return state == EventState.ACTIVE
+                        && event.getStepsCount() > 0
+                        && EventSchedules.getTargetWatts(event, nowMillis) == 0
                 ? EventState.PAUSED
                 : state;
     }

@@ -14,6 +14,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.core.region.proto.ReturnLimits;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.ReturnViews;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ record ReturnQuoter(RegionLinks links, DispatchSettings dispatch, boolean isPrev
             return draft;
         }
         EventRecord.Builder event = draft.toBuilder().setRestoreWindowMillis(defaultWindowMillis);
-        event.getReturnLimitsBuilder().clearMinWindowMillis();
+        event.getReturnLimitsBuilder().clearMinWindowMillis().setDefaultWindowMillis(defaultWindowMillis);
         Map<String, CapacityQuote> plans = new TreeMap<>(quotes);
         plans.putAll(Maps.filterValues(fetchPlans(event.build(), splitTarget(draft, quotes)), CapacityQuote::hasPlan));
         long minWindowMillis = Math.max(defaultWindowMillis, findMaximum(plans, ReturnForecast::getRampWindowMillis));
@@ -87,6 +88,26 @@ record ReturnQuoter(RegionLinks links, DispatchSettings dispatch, boolean isPrev
                                 ? draft.getRestoreWindowMillis()
                                 : 1000 * Math.ceilDiv(Math.max(minWindowMillis, reboundWindowMillis), 1000))
                 .build();
+    }
+
+    /**
+     * Does what {@link #chooseWindow} does, for an existing event whose limits have changed.
+     *
+     * @param isComplete whether every region has quoted. One that has not may need the present windows.
+     */
+    EventRecord chooseAmendedWindow(
+            EventRecord amended, Map<String, CapacityQuote> quotes, boolean isComplete, boolean isWindowFixed) {
+        ReturnLimits limits = amended.getReturnLimits();
+        long presentMillis =
+                limits.hasMinWindowMillis() ? limits.getMinWindowMillis() : amended.getRestoreWindowMillis();
+        long defaultMillis = limits.hasDefaultWindowMillis() ? limits.getDefaultWindowMillis() : presentMillis;
+        EventRecord.Builder event =
+                chooseWindow(amended, isComplete ? defaultMillis : presentMillis, quotes, isWindowFixed).toBuilder();
+        event.getReturnLimitsBuilder().setDefaultWindowMillis(defaultMillis);
+        if (!isComplete) {
+            event.setRestoreWindowMillis(Math.max(event.getRestoreWindowMillis(), amended.getRestoreWindowMillis()));
+        }
+        return event.build();
     }
 
     static Map<String, Long> splitTarget(EventRecord draft, Map<String, CapacityQuote> quotes) {
@@ -120,12 +141,17 @@ record ReturnQuoter(RegionLinks links, DispatchSettings dispatch, boolean isPrev
 
     /** Returns false if {@link #listWarnings} is known to be empty, given {@code quotes} for the whole target in each region. */
     static boolean mayHaveWarnings(EventRecord event, Map<String, CapacityQuote> quotes) {
+        return hasGuardedLimits(
+                event,
+                quotes.values().stream()
+                        .anyMatch(quote -> quote.getPlan().getReturnForecast().getFeederExcessesCount() > 0));
+    }
+
+    /** Returns whether {@code event} has a limit whose excess needs a confirmation. */
+    static boolean hasGuardedLimits(EventRecord event, boolean hasFeederLimits) {
         return event.getReturnLimits().getMaxReboundWatts() > 0
                 || event.getReturnLimits().getMaxRampWattsPerMinute() > 0
-                || (!isEmergency(event)
-                        && quotes.values().stream()
-                                .anyMatch(quote ->
-                                        quote.getPlan().getReturnForecast().getFeederExcessesCount() > 0));
+                || (hasFeederLimits && !isEmergency(event));
     }
 
     /** Returns one sentence for each of the event's own limits that {@code loadReturn} exceeds. */

@@ -298,17 +298,17 @@ class AmendmentTest {
     }
 
     @Test
-    void resumesAtTheNextStepAfterAnOperatorsEarlierEnd() {
+    void runsNoStepAfterAnOperatorsEarlierEnd() {
         String eventId = createEvent(createDocument(500, 600));
         center.services
                 .events()
                 .amendEvent(OPERATOR, eventId, new AmendRequest(null, null, START.plusSeconds(120), null, null, null));
 
-        center.advanceMinutes(5);
+        center.advanceMinutes(10);
 
         center.awaitTarget(eventId, 0);
-        center.advanceMinutes(5);
-        center.awaitTarget(eventId, 300_000);
+        assertThat(center.region.events.get(eventId).getEndMillis())
+                .isEqualTo(START.plusSeconds(120).toEpochMilli());
     }
 
     @Test

@@ -60,7 +60,6 @@ class RandomRevisionsTest {
     private boolean isNarrowed;
     private boolean isCancelled = true;
     private boolean wasPartitioned;
-    private boolean hasChangedScope;
 
     /** The dispatch events that each cell had started when a cancel of the present OpenADR event was in effect there. */
     private final Map<EventCell, List<String>> startedIdsAtCancel = new HashMap<>();
@@ -126,9 +125,7 @@ class RandomRevisionsTest {
                 .filter(spec -> spec.getStartMillis() <= now.toEpochMilli())
                 .mapToLong(EventSpec::getTargetWatts)
                 .sum();
-        // After a change of the scope, the watts that a cut-off region keeps can be the whole target.
-        long minimumWatts = wasPartitioned && hasChangedScope ? 0 : getExpectedWatts() * 4 / 10;
-        assertThat(watts).as("%s", history).isBetween(minimumWatts, getExpectedWatts());
+        assertThat(watts).as("%s", history).isBetween(getExpectedWatts() * 4 / 10, getExpectedWatts());
     }
 
     private void checkTargets() {
@@ -195,7 +192,6 @@ class RandomRevisionsTest {
         remoteId = "e" + ++requestCount;
         history.add("create");
         ObjectNode document = drawDocument(100);
-        hasChangedScope = false;
         if (isPolled) {
             eventId = RegionViews.deriveId("oe-", "iso/" + remoteId);
             publishDocument(document);
@@ -284,9 +280,7 @@ class RandomRevisionsTest {
                 .mapToDouble(value -> 100 * value)
                 .toArray();
         kilowatts[presentIndex] = presentKilowatts;
-        boolean wasNarrowed = isNarrowed;
         isNarrowed = random.nextInt(5) == 0;
-        hasChangedScope |= isNarrowed != wasNarrowed;
         int priority = random.nextInt(4) == 0 ? 40 : 50;
         history.add("start=%s kilowatts=%s priority=%d is_narrowed=%s"
                 .formatted(start, Arrays.toString(kilowatts), priority, isNarrowed));

@@ -3,7 +3,6 @@ package io.gridshed.center.openadr;
 import static io.gridshed.center.openadr.TestCenter.START;
 import static io.gridshed.center.openadr.TestCenter.createCancelDocument;
 import static io.gridshed.center.openadr.TestCenter.createEventDocument;
-import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,7 +78,7 @@ class ServerTest {
     }
 
     @Test
-    void resumesAfterALongGapOnlyWithAConfirmationOfTheCenter() throws IOException {
+    void resumesAfterALongGapInACutOffRegion() throws IOException {
         EventCell cell = center.attachCell(center.region);
         String eventId = createEvent(START, 500, 0, 0, 200);
         center.awaitEvent(eventId, _ -> true);
@@ -87,13 +86,10 @@ class ServerTest {
         center.region.setCutOff(true);
 
         center.advanceMinutes(31);
-        assertThat(cell.listRunningEvents()).isEmpty();
-        center.region.setCutOff(false);
 
-        waitUntil()
-                .untilAsserted(() -> assertThat(cell.listRunningEvents())
-                        .extracting(EventSpec::getTargetWatts)
-                        .containsExactly(200_000L));
+        assertThat(cell.listRunningEvents())
+                .extracting(EventSpec::getTargetWatts)
+                .containsExactly(200_000L);
         assertThat(center.region.events).containsOnlyKeys(eventId);
     }
 

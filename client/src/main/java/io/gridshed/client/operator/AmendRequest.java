@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A change to a scheduled or running event. An absent field keeps its value.
  *
  * @param targetMw of an event with steps: that of the step in force, or else of the next one above 0 MW
- * @param start can change until the event or its ramp-in begins. The end does not move with it.
+ * @param start can change until the event or its ramp-in begins. The steps move with it, and the end does not.
  * @param commandLimitPercent the limit on commanded load, as a percentage of the target
  * @param confirm accepts a target far above capacity, or a very long event
  * @param steps replace the target from the first one's start on. Without {@code end}, a last step of 0 MW is the end.

@@ -103,6 +103,21 @@ public record OperationResponse(
                 + ", but a charger or a vendor has yet to confirm a release, and its lease has not expired. Repeat the request to check.";
     }
 
+    public OperationResponse withAddedDetail(String sentences) {
+        return new OperationResponse(
+                outcome,
+                requestId,
+                detail == null ? sentences : detail + " " + sentences,
+                event,
+                exemptionId,
+                effectiveRegions,
+                pendingRegions,
+                refusedRegions,
+                stoppedEventState,
+                effectiveAt,
+                approvalId);
+    }
+
     public OperationResponse withEffectiveAt(Instant time) {
         return new OperationResponse(
                 outcome,

@@ -1,23 +1,25 @@
 package io.gridshed.core.center;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.region.EventScopes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Divides the target of {@code amended}, the next revision of {@code current}. No region takes over the part of a closed share. */
-record AmendedShares(EventRecord current, EventRecord.Builder amended) {
+/**
+ * Divides the target of {@code amended}, the next revision of {@code current}. The open shares keep their fraction of the target
+ * together, so no region takes over the part of a closed share.
+ */
+record AmendedShares(EventRecord current, EventRecord.Builder amended, boolean isVersion5) {
     /** Scales every open share by the same factor. Added regions with 0 W divide an increase that no other region can take at present. */
     void scaleShares() {
         Map<String, Share> openShares = getOpenShares();
@@ -33,34 +35,39 @@ record AmendedShares(EventRecord current, EventRecord.Builder amended) {
                     EventTable.reviseShare(current, amended, region, increases.getOrDefault(region, share.getWatts())));
             return;
         }
-        long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
-        long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * amended.getTargetWatts());
-        RegionShares.splitTarget(newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
+        RegionShares.splitTarget(scaleOpenWatts(), Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
                 .forEach((region, watts) -> EventTable.reviseShare(current, amended, region, watts));
     }
 
     /**
-     * Moves the event to the scope of {@code quote}. A region that is cut off or has cancelled keeps its watts if it stays in the
-     * scope, and the regions that have quoted divide the rest. A cut-off region cannot join.
+     * Moves the event to the scope of {@code quote}. A region that is cut off keeps its share if it stays in the
+     * scope, and the regions that have quoted divide the rest. A region joins only if the scope is widened to it, and it has quoted.
      *
      * @return why the amend is refused, if it is
      */
     Optional<String> changeScope(CreateEvent quote) {
         EventRecord quoted = quote.getEvent();
-        Map<Boolean, List<String>> unreachable = quote.getUnreachableRegionsList().stream()
-                .collect(Collectors.partitioningBy(region ->
-                        current.containsShares(region) && !getShare(region).getIsOutOfScope()));
-        List<String> cutOffRegions = requireNonNull(unreachable.get(true));
-        List<String> leftOutRegions = requireNonNull(unreachable.get(false));
-        if (!leftOutRegions.isEmpty() && (quoted.getNamedRegionsCount() > 0 || quote.getRequiresEveryRegion())) {
-            return Optional.of(
-                    "Cannot add regions=%s to the event: they are cut off or have no quorum".formatted(leftOutRegions));
+        List<String> cutOffRegions = quote.getUnreachableRegionsList().stream()
+                .filter(this::isInScope)
+                .toList();
+        List<String> unreachableNewRegions = quote.getUnreachableRegionsList().stream()
+                .filter(region -> !isInScope(region) && !staysLeftOut(region, quoted))
+                .toList();
+        if (!unreachableNewRegions.isEmpty() && (quoted.getNamedRegionsCount() > 0 || quote.getRequiresEveryRegion())) {
+            return Optional.of("Cannot add regions=%s to the event: they are cut off or have no quorum"
+                    .formatted(unreachableNewRegions));
         }
-
+        Map<String, Double> capacities =
+                Maps.filterKeys(quote.getCapacityWattsMap(), region -> !staysLeftOut(region, quoted));
+        List<String> leftOutRegions = Stream.concat(
+                        quote.getUnreachableRegionsList().stream().filter(region -> !isInScope(region)),
+                        Sets.difference(quote.getCapacityWattsMap().keySet(), capacities.keySet()).stream()
+                                .sorted())
+                .toList();
         // A quote rests on the present load, which lacks what the event itself sheds.
         boolean isDisjoint = EventGuards.hasDisjointScope(current, quoted);
         Map<String, Double> weights = new TreeMap<>(Maps.transformEntries(
-                quote.getCapacityWattsMap(),
+                capacities,
                 (region, watts) -> watts + (isDisjoint ? 0 : getShare(region).getWatts())));
         weights.keySet().removeIf(region -> EventTable.isClosed(getShare(region)));
         if (weights.isEmpty()) {
@@ -70,15 +77,19 @@ record AmendedShares(EventRecord current, EventRecord.Builder amended) {
                             weights.put(region, (double) getShare(region).getWatts()));
         }
         if (weights.isEmpty()) {
-            return Optional.of("Every region of the new scope is cut off, or has cancelled or ended the event");
+            return Optional.of(
+                    isVersion5 || leftOutRegions.isEmpty()
+                            ? "Every region of the new scope is cut off, or has cancelled or ended the event"
+                            : "No region of the new scope runs the event: regions=%s were left out of it"
+                                    .formatted(leftOutRegions));
         }
 
-        Set<String> regions = new TreeSet<>(quote.getCapacityWattsMap().keySet());
+        Set<String> regions = new TreeSet<>(capacities.keySet());
         regions.addAll(cutOffRegions);
         Map<String, Long> shareWatts = new TreeMap<>();
-        long remainingWatts = amended.getTargetWatts();
+        long remainingWatts = isVersion5 ? amended.getTargetWatts() : scaleOpenWatts();
         for (String region : Sets.difference(regions, weights.keySet())) {
-            long keptWatts = Math.min(remainingWatts, getShare(region).getWatts());
+            long keptWatts = Math.min(remainingWatts, computeKeptWatts(getShare(region)));
             shareWatts.put(region, keptWatts);
             remainingWatts -= keptWatts;
         }
@@ -100,7 +111,43 @@ record AmendedShares(EventRecord current, EventRecord.Builder amended) {
                 .setQuotedCapacityWatts(
                         Math.max(quoted.getQuotedCapacityWatts(), isDisjoint ? 0 : current.getQuotedCapacityWatts()))
                 .setUnreportedRatedWatts(quoted.getUnreportedRatedWatts());
+        if (current.hasSustainedCapacityWatts()) {
+            amended.setSustainedCapacityWatts(
+                    Math.max(quoted.getSustainedCapacityWatts(), isDisjoint ? 0 : current.getSustainedCapacityWatts()));
+        }
         return Optional.empty();
+    }
+
+    private boolean isInScope(String region) {
+        return current.containsShares(region) && !getShare(region).getIsOutOfScope();
+    }
+
+    /** Returns whether {@code region} has no part in the event, although the present scope already covers it. */
+    private boolean staysLeftOut(String region, EventRecord quoted) {
+        if (isVersion5 || isInScope(region)) {
+            return false;
+        }
+        boolean isWidened = current.containsShares(region)
+                || !EventScopes.isSubset(List.of(region), current.getNamedRegionsList())
+                || !EventScopes.hasNoFurtherLabels(quoted.getScope(), current.getScope());
+        return !isWidened || current.getLeftOutRegionsList().contains(region);
+    }
+
+    /** Returns the part of the open shares that a region without a quote holds. It falls with the target, and does not rise. */
+    private long computeKeptWatts(Share share) {
+        if (isVersion5) {
+            return share.getWatts();
+        }
+        return EventTable.isClosed(share) ? 0 : Math.min(share.getWatts(), scaleWatts(share.getWatts()));
+    }
+
+    private long scaleOpenWatts() {
+        return scaleWatts(
+                getOpenShares().values().stream().mapToLong(Share::getWatts).sum());
+    }
+
+    private long scaleWatts(long watts) {
+        return Math.round((double) watts / current.getTargetWatts() * amended.getTargetWatts());
     }
 
     private Map<String, Share> getOpenShares() {

@@ -94,7 +94,7 @@ public final class CenterState {
         this.resultVersions = resultVersions;
         this.store = store;
         resultVersions.attachStore(store);
-        events = new EventTable(store);
+        events = new EventTable(store, version);
         openAdr = new OpenAdrTable(events, resultVersions, store);
         decisions = new DecisionTable(store);
         approvals = new ApprovalTable(events, decisions);

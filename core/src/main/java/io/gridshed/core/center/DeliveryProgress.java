@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.Share;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,8 +23,10 @@ public record DeliveryProgress(
             EventRecord current =
                     state.getEvents().findEvent(decided.getEventId()).orElseThrow();
             int revision = decided.getRevision();
-            current.getSharesMap().forEach((region, share) -> {
-                if (decided.getSharesOrThrow(region).getRevision() < revision) {
+            // A later amend may have added regions, which the request does not concern.
+            decided.getSharesMap().forEach((region, decidedShare) -> {
+                Share share = current.getSharesOrDefault(region, decidedShare);
+                if (decidedShare.getRevision() < revision) {
                     refused.add(region);
                 } else if (share.getDeliveredRevision() < revision) {
                     pending.add(region);

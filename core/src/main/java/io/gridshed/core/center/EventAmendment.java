@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Computes the revision of an open event that one amend asks for. */
-final class EventAmendment {
+public final class EventAmendment {
     /** An amended start up to this far in the past means now. An earlier one is more likely a typing error. */
     private static final long MAX_START_AGE_MILLIS = Duration.ofMinutes(1).toMillis();
 
@@ -22,13 +22,22 @@ final class EventAmendment {
     private final EventRecord current;
     private final AmendEvent request;
     private final long nowMillis;
+    private final boolean isVersion5;
     private final EventRecord.Builder event;
 
-    EventAmendment(EventRecord current, AmendEvent request, long nowMillis, long earliestMillis) {
+    EventAmendment(EventRecord current, AmendEvent request, long nowMillis, long earliestMillis, boolean isVersion5) {
+        this.isVersion5 = isVersion5;
         this.current = current;
         this.request = request;
         this.nowMillis = nowMillis;
         event = current.toBuilder().setRevision(current.getRevision() + 1).setRevisedMillis(earliestMillis);
+    }
+
+    /** Returns {@code current} with the values of {@code request}, unchecked, and with its old scope and shares. */
+    public static EventRecord previewAmend(EventRecord current, AmendEvent request, long nowMillis) {
+        var amendment = new EventAmendment(current, request, nowMillis, nowMillis, /* isVersion5= */ false);
+        amendment.amendValues();
+        return amendment.event.build();
     }
 
     /** Returns a refusal, or a decision with the amended event. Call it once. */
@@ -38,7 +47,7 @@ final class EventAmendment {
             return Decisions.refuseAsConflict(error.get());
         }
         amendValues();
-        var shares = new AmendedShares(current, event);
+        var shares = new AmendedShares(current, event, isVersion5);
         error = findResultError()
                 .or(() -> request.hasScopeQuote() ? shares.changeScope(request.getScopeQuote()) : Optional.empty());
         if (error.isPresent()) {
@@ -73,6 +82,10 @@ final class EventAmendment {
                     && event.getReturnLimits().getMaxReboundWatts() == 0) {
                 event.getReturnLimitsBuilder().clearMinWindowMillis();
             }
+            if (event.getReturnLimits().hasDefaultWindowMillis()
+                    && event.getReturnLimits().getMaxReboundWatts() == 0) {
+                event.getReturnLimitsBuilder().clearDefaultWindowMillis();
+            }
         }
         if (request.hasCommandLimitPercent()) {
             event.setCommandLimitPercent(request.getCommandLimitPercent());
@@ -91,6 +104,9 @@ final class EventAmendment {
         }
         if (request.getReplacesAllSteps() || request.getStepsCount() > 0 || current.getStepsCount() > 0) {
             EventSchedules.setSteps(event, listAmendedSteps(), hasBegun(), nowMillis);
+            if (!isVersion5) {
+                shortenRampIn();
+            }
             return;
         }
         if (request.hasTargetWatts()) {
@@ -101,13 +117,25 @@ final class EventAmendment {
         }
     }
 
+    /** A ramp-in that has begun keeps its begin, and ends at the first step that sheds. */
+    private void shortenRampIn() {
+        long beginMillis = current.getStartMillis() - current.getRampInMillis();
+        EventSteps.findShedStep(event.getStepsList(), nowMillis)
+                .map(step -> Math.max(nowMillis, step.getStartMillis()))
+                .filter(startMillis -> hasBegun() && startMillis < event.getStartMillis())
+                .ifPresent(startMillis -> event.setStartMillis(startMillis).setRampInMillis(startMillis - beginMillis));
+    }
+
     private List<EventStep> listAmendedSteps() {
         if (request.getReplacesAllSteps()) {
             return request.getEndMillis() <= nowMillis ? List.of() : request.getStepsList();
         }
         List<EventStep> steps = new ArrayList<>(EventSchedules.listSteps(current));
 
-        if (changesStart()) {
+        if (changesStart() && !isVersion5) {
+            steps.clear();
+            steps.addAll(EventSchedules.shiftSteps(current, request.getStartMillis() - current.getStartMillis()));
+        } else if (changesStart()) {
             EventStep first =
                     EventSteps.findShedStep(steps, request.getStartMillis()).orElse(steps.getLast());
             steps.subList(0, steps.indexOf(first) + 1).clear();
@@ -129,8 +157,8 @@ final class EventAmendment {
             steps.addAll(request.getStepsList());
             return EventSchedules.fillGaps(steps);
         }
-        // A new end is the end of the last shed, unless that is over.
-        while (request.hasEndMillis()
+        while (isVersion5
+                && request.hasEndMillis()
                 && steps.size() > 1
                 && steps.getLast().getWatts() == 0
                 && nowMillis < steps.getLast().getStartMillis()) {

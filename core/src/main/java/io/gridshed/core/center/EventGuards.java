@@ -1,14 +1,17 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.GuardLimits;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.region.EventScopes;
+import io.gridshed.core.region.EventSteps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Finds the values of an event that are more likely a typing error than an intention. */
@@ -33,6 +36,27 @@ public final class EventGuards {
         return warnings;
     }
 
+    /** Returns the start that {@code amend} gives to a shed that {@code current} has not begun, if it gives one. */
+    public static OptionalLong findRequestedStart(EventRecord current, AmendEvent amend, long nowMillis) {
+        if (amend.hasStartMillis()) {
+            // A request may repeat the event's start, which changes nothing however long ago it was.
+            return amend.getStartMillis() == current.getStartMillis()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(amend.getStartMillis());
+        }
+        if (amend.getStepsCount() == 0 || EventSchedules.getTargetWatts(current, nowMillis) > 0) {
+            return OptionalLong.empty();
+        }
+        // In a gap, the steps may repeat the occurrences that are over.
+        return EventSteps.listOccurrences(
+                        EventAmendment.previewAmend(current, amend, nowMillis).getStepsList(),
+                        nowMillis < current.getStartMillis() ? Long.MIN_VALUE : nowMillis)
+                .stream()
+                .mapToLong(occurrence ->
+                        Math.max(occurrence.getStartMillis(), amend.getSteps(0).getStartMillis()))
+                .findFirst();
+    }
+
     /** Returns true only if no device is in the scope of both events. */
     static boolean hasDisjointScope(EventRecord first, EventRecord second) {
         return EventScopes.excludeEachOther(first.getNamedRegionsList(), second.getNamedRegionsList())
@@ -40,8 +64,10 @@ public final class EventGuards {
     }
 
     private static Optional<String> checkTarget(EventRecord event, GuardLimits limits) {
+        double capacityWatts =
+                event.hasSustainedCapacityWatts() ? event.getSustainedCapacityWatts() : event.getQuotedCapacityWatts();
         if (event.getTargetWatts()
-                <= limits.getMaxCapacityFactor() * (event.getQuotedCapacityWatts() + event.getUnreportedRatedWatts())) {
+                <= limits.getMaxCapacityFactor() * (capacityWatts + event.getUnreportedRatedWatts())) {
             return Optional.empty();
         }
         return Optional.of(String.format(
@@ -49,7 +75,7 @@ public final class EventGuards {
                 "target_mw=%.3f is more than %.1f times the capacity of %.3f MW.",
                 event.getTargetWatts() / 1e6,
                 limits.getMaxCapacityFactor(),
-                event.getQuotedCapacityWatts() / 1e6));
+                capacityWatts / 1e6));
     }
 
     private static Optional<String> checkDuration(EventRecord event, GuardLimits limits) {

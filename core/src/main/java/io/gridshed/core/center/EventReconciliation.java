@@ -54,25 +54,6 @@ public final class EventReconciliation {
         return corrections;
     }
 
-    /**
-     * Returns the states that let {@code eventIds} resume in {@code region}; see {@link io.gridshed.core.region.ResumeRule}.
-     *
-     * @param regionTimeMillis read before the barrier that made {@code state} current
-     */
-    public static List<EventSpec> listConfirmations(
-            CenterState state, String region, List<String> eventIds, long regionTimeMillis) {
-        return eventIds.stream()
-                .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
-                .filter(event -> event.containsShares(region)
-                        && !event.getIsCancelled()
-                        && !EventTable.isClosed(event.getSharesOrThrow(region)))
-                .map(event -> EventTable.createSpec(event, region, event.getSharesOrThrow(region)).toBuilder()
-                        .setConfirmedMillis(regionTimeMillis)
-                        .setFence(state.getCells().getFence(region))
-                        .build())
-                .toList();
-    }
-
     /** Returns the newest revisions of the events that a restored cell may lack, or that a delayed amend could revive. */
     static List<RestoreEvents> listRestoredEvents(EventTable events, String region, long nowMillis) {
         List<RestoreEvents> singles = new ArrayList<>();

@@ -6,6 +6,8 @@ import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Derives and edits the steps of the center's event records. */
 public final class EventSchedules {
@@ -42,6 +44,34 @@ public final class EventSchedules {
                 event.setStartMillis(Math.max(nowMillis, next.getStartMillis()));
             }
         });
+    }
+
+    /** Returns the steps of {@code event} from its start on, each {@code offsetMillis} later. */
+    public static List<EventStep> shiftSteps(EventRecordOrBuilder event, long offsetMillis) {
+        return listSteps(event).stream()
+                .filter(step -> event.getStartMillis() < step.getEndMillis())
+                .map(step -> EventSteps.createStep(
+                        Math.max(event.getStartMillis(), step.getStartMillis()) + offsetMillis,
+                        step.getEndMillis() + offsetMillis,
+                        step.getWatts()))
+                .toList();
+    }
+
+    /** Returns the target over all regions at {@code timeMillis}, without a ramp-in. It is 0 in a gap and outside the event. */
+    public static long getTargetWatts(EventRecordOrBuilder event, long timeMillis) {
+        return EventSteps.findShedStep(listSteps(event), timeMillis)
+                .filter(step -> step.getStartMillis() <= timeMillis)
+                .map(EventStep::getWatts)
+                .orElse(0L);
+    }
+
+    /** Returns whether {@code event} asks for more than {@code other} at any time from {@code fromMillis} on. */
+    public static boolean hasHigherTarget(EventRecord event, EventRecord other, long fromMillis) {
+        return Stream.concat(listSteps(event).stream(), listSteps(other).stream())
+                .flatMapToLong(step -> LongStream.of(step.getStartMillis(), step.getEndMillis()))
+                .map(timeMillis -> Math.max(fromMillis, timeMillis))
+                .distinct()
+                .anyMatch(timeMillis -> getTargetWatts(event, timeMillis) > getTargetWatts(other, timeMillis));
     }
 
     /** Returns the duration of the longest occurrence, from the event's start on. */

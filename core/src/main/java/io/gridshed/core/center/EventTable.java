@@ -11,6 +11,7 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.store.RecordStore;
 import java.time.Duration;
@@ -32,6 +33,7 @@ public final class EventTable {
     /** Cancel-all includes an event this long past its hard end if a region, whose clock may differ, has not reported its finish. */
     private static final long CLOCK_ERROR_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
 
+    private final StateVersion version;
     private final EventRecords events;
     private final Set<String> undeliveredEventIds = new LinkedHashSet<>();
     private final Set<String> unfinishedEventIds = new LinkedHashSet<>();
@@ -39,7 +41,8 @@ public final class EventTable {
     /** An event state that {@code region} has yet to confirm. */
     public record Delivery(String region, EventSpec spec) {}
 
-    EventTable(RecordStore store) {
+    EventTable(RecordStore store, StateVersion version) {
+        this.version = version;
         events = new EventRecords(store);
     }
 
@@ -68,6 +71,10 @@ public final class EventTable {
                 .map(this::getEvent)
                 .sorted(Comparator.comparingLong(EventRecord::getEventNumber))
                 .toList();
+    }
+
+    boolean isVersion5() {
+        return version.isVersion5();
     }
 
     long getNextEventNumber() {
@@ -288,7 +295,7 @@ public final class EventTable {
         // through.
         boolean hasTime = !request.getReplacesAllSteps() && (request.hasStartMillis() || request.hasEndMillis());
         Decision decision = gate.reviewDecision(
-                new EventAmendment(current, request, hasTime ? nowMillis : earliestMillis, earliestMillis)
+                new EventAmendment(current, request, hasTime ? nowMillis : earliestMillis, earliestMillis, isVersion5())
                         .decideAmend());
         decision.getEventsList().forEach(this::putEvent);
         return decision;

@@ -123,7 +123,7 @@ public final class OpenAdrTable {
         return Iterables.getLast(object.getLink().getEventIdsList(), object.getId());
     }
 
-    /** Applies an amend. An operator's end of an OpenADR event holds until the grid operator's next step that sheds. */
+    /** Applies an amend. In version 5, an operator's end of an OpenADR event held only until the next step that sheds. */
     Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis, ApprovalTable.Gate gate) {
         long endMillis = request.getEndMillis();
         List<EventStep> steps = events.findEvent(request.getEventId())
@@ -132,7 +132,8 @@ public final class OpenAdrTable {
         List<EventStep> laterSteps = steps.stream()
                 .dropWhile(step -> step.getStartMillis() < endMillis || step.getWatts() == 0)
                 .toList();
-        boolean keepsLaterSteps = !request.getReplacesAllSteps()
+        boolean keepsLaterSteps = events.isVersion5()
+                && !request.getReplacesAllSteps()
                 && request.getStepsCount() == 0
                 && nowMillis < endMillis
                 && !laterSteps.isEmpty()

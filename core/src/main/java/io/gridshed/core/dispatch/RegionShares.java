@@ -72,16 +72,15 @@ public final class RegionShares {
         }
     }
 
-    /** Returns the capacities in proportion to which a new event's target is split. The quote of an overloaded region has no plan. */
+    /** Returns the capacity that holds to the end. The quote of an overloaded region has no plan. */
+    public static double getSustainedWatts(CapacityQuote quote) {
+        return quote.hasPlan() ? quote.getPlan().getSustainedCapacityWatts() : quote.getCapacityWatts();
+    }
+
+    /** Returns the capacities in proportion to which a new event's target is split. */
     public static Map<String, Double> computeShareWeights(long targetWatts, Map<String, CapacityQuote> quotes) {
         Map<String, RegionLoad> loads = Maps.transformValues(
-                quotes,
-                quote -> new RegionLoad(
-                        0,
-                        quote.getCapacityWatts(),
-                        quote.hasPlan() ? quote.getPlan().getSustainedCapacityWatts() : quote.getCapacityWatts(),
-                        0,
-                        true));
+                quotes, quote -> new RegionLoad(0, quote.getCapacityWatts(), getSustainedWatts(quote), 0, true));
         return Maps.transformValues(blendCapacities(targetWatts, loads), RegionLoad::capacityWatts);
     }
 

@@ -66,15 +66,27 @@ final class ConfirmationApplier {
         TrackedEvent tracked = data.events.getStagedEvent(eventId);
         EventPeriods periods = tracked.event().periods();
         for (PeriodCohort cohort : periods.current()) {
-            RoaringBitmap postponed = EventPeriods.uniteDevices(
-                    Iterables.filter(emptyCohorts, empty -> empty.getStartMillis() < cohort.getStartMillis()));
+            RoaringBitmap postponed = EventPeriods.uniteDevices(Iterables.filter(
+                    emptyCohorts,
+                    empty -> empty.getStartMillis() < cohort.getStartMillis()
+                            || (cohort.period().getIsPrecooling() && !data.version.isVersion5())));
             postponed.and(cohort.devices());
             if (postponed.isEmpty() || cohort.isRamp() || cohort.period().getStartByMillis() != 0) {
                 continue;
             }
             postponed.and(tracked.findExhaustedDevices(RoundApplier.NO_LIMIT));
-            postponed.andNot(EventPeriods.uniteDevices(Iterables.concat(periods.closed(), periods.superseded())));
-            Map<Long, RoaringBitmap> limits = data.programs.groupByLimitEnd(postponed, cohort.getStartMillis());
+            Iterable<PeriodCohort> earlier = Iterables.concat(periods.closed(), periods.superseded());
+            boolean isVersion5 = data.version.isVersion5();
+            postponed.andNot(
+                    isVersion5
+                            ? EventPeriods.uniteDevices(earlier)
+                            : EventPeriods.findLimitedDevices(
+                                    earlier, tracked.event().getSpec()));
+            Map<Long, RoaringBitmap> limits = data.programs.groupByLimitEnd(
+                    postponed,
+                    cohort.period().getIsPrecooling() && !isVersion5
+                            ? CommandTimes.getPlannedBeginMillis(tracked.event())
+                            : cohort.getStartMillis());
             limits.remove(RoundApplier.NO_LIMIT);
             limits.forEach((limitEndMillis, devices) -> data.shadows.reissueCommands(
                     devices,

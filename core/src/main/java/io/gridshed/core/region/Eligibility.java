@@ -37,8 +37,7 @@ final class Eligibility {
         scopeFilter = ScopeFilter.createFilter(spec.getScope(), data.devices);
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
-        countedDevices = ownEvent.map(own ->
-                        own.event().periods().findDevices(spec.getPosition().getOccurrenceLogIndex()))
+        countedDevices = ownEvent.map(own -> own.event().periods().findDevices(EventSteps.getLimitLogIndex(spec)))
                 .orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);

@@ -46,8 +46,11 @@ final class EventLifecycle {
     }
 
     private void putConfirmedEvent(TrackedEvent tracked, long confirmedMillis) {
-        data.events.putEvent(tracked.withSchedule(
-                tracked.schedule().toBuilder().setConfirmedMillis(Math.min(confirmedMillis, context.timeMillis()))));
+        data.events.putEvent(
+                data.version.isVersion5()
+                        ? tracked.withSchedule(tracked.schedule().toBuilder()
+                                .setConfirmedMillis(Math.min(confirmedMillis, context.timeMillis())))
+                        : tracked);
     }
 
     private TrackedEvent createEvent(EventSpec whole) {
@@ -78,7 +81,9 @@ final class EventLifecycle {
             return amendEvent(tracked, createRunningRevision(continued.get()));
         }
         EventSpec stopped = selector.stopOccurrence(event.getSpec());
-        return RegionEvent.computeScheduledHardEndMillis(stopped) <= context.timeMillis()
+        // A controlled return can end before its restore window does.
+        boolean hasReturned = event.getPhase() == EventPhase.EVENT_PHASE_PAUSED && !data.version.isVersion5();
+        return hasReturned || RegionEvent.computeScheduledHardEndMillis(stopped) <= context.timeMillis()
                 ? finishOccurrence(tracked, stopped)
                 : amendEvent(tracked, deriveRevision(event, stopped, EventPhase.EVENT_PHASE_RESTORING));
     }
@@ -220,11 +225,11 @@ final class EventLifecycle {
     }
 
     /** Returns whether {@link #advanceEvent} would change the unfinished event at {@code timeMillis}. */
-    static boolean isWorkDue(TrackedEvent tracked, long timeMillis) {
-        return timeMillis >= tracked.schedule().getFinishMillis()
+    static boolean isWorkDue(RegionData data, TrackedEvent tracked, long timeMillis) {
+        return timeMillis >= getFinishMillis(data, tracked)
                 || isEndDue(tracked.event(), timeMillis)
                 || isStepDue(tracked.event(), timeMillis)
-                || ResumeRule.isResumeDue(tracked, timeMillis)
+                || ResumeRule.isResumeDue(tracked, timeMillis, data.version.isVersion5())
                 || isRenewalDue(tracked, timeMillis)
                 || !Precooling.findDueDevices(tracked.event(), timeMillis).isEmpty()
                 || RoaringBitmap.intersects(
@@ -232,22 +237,35 @@ final class EventLifecycle {
                         tracked.event().assignedDevices());
     }
 
+    /** In version 5, an amend in a gap could leave a restoring event with the finish of the whole event. */
+    private static long getFinishMillis(RegionData data, TrackedEvent tracked) {
+        RegionEvent event = tracked.event();
+        return event.getPhase() == EventPhase.EVENT_PHASE_RESTORING && event.isOpen() && !data.version.isVersion5()
+                ? Math.min(tracked.schedule().getFinishMillis(), event.getHardEndMillis())
+                : tracked.schedule().getFinishMillis();
+    }
+
     /** Does what is due for an unfinished event. */
     void advanceEvent(TrackedEvent original, boolean isElapsedTimeInDoubt) {
         long timeMillis = context.timeMillis();
-        if (!isElapsedTimeInDoubt && !isWorkDue(original, timeMillis)) {
+        if (!isElapsedTimeInDoubt && !isWorkDue(data, original, timeMillis)) {
             return;
         }
         TrackedEvent tracked = isElapsedTimeInDoubt ? suspendRenewals(original) : original;
         RegionEvent event = tracked.event();
-        if (timeMillis >= tracked.schedule().getFinishMillis()) {
+        if (timeMillis >= getFinishMillis(data, tracked)) {
             data.events.putEvent(finishOccurrence(tracked, event.getSpec()));
             return;
         }
-        if (ResumeRule.isResumeDue(tracked, timeMillis)) {
-            EventSpec step = createSelector(event.getSpec()).selectResumedStep();
+        if (ResumeRule.isResumeDue(tracked, timeMillis, data.version.isVersion5())) {
+            StepSelector selector = createSelector(event.getSpec());
+            EventSpec step = data.version.isVersion5()
+                    ? selector.selectResumedStep()
+                    : selector.selectResumedStep(event.getSpec());
             // Each occurrence has its own duration limits.
-            tracked = tracked.withoutLimits(event.selectedDevices())
+            tracked = (step.getPosition().hasContinuedLogIndex()
+                            ? tracked
+                            : tracked.withoutLimits(event.selectedDevices()))
                     .withRevision(createRunningRevision(step))
                     .withSchedule(tracked.schedule().toBuilder()
                             .setFinishMillis(RegionEvent.computeScheduledHardEndMillis(step)));
@@ -326,10 +344,12 @@ final class EventLifecycle {
         EventSpec spec = tracked.event().getSpec();
         long beginMillis = CommandTimes.getPlannedBeginMillis(tracked.event());
         boolean isBeginChanged = beginMillis != previousBeginMillis;
-        // A duration limit counts from the begin. It follows a later one only once the device has confirmed that.
+        // A duration limit counts from the begin. It follows a later one only once the device cannot have begun.
         long effectiveMillis = Math.max(beginMillis, context.timeMillis());
         boolean isAdvanced = effectiveMillis < previousBeginMillis;
-        Map<Long, RoaringBitmap> lowered = isAdvanced ? findLoweredLimits(amended, effectiveMillis) : Map.of();
+        Map<Long, RoaringBitmap> limits = isAdvanced
+                ? findLoweredLimits(amended, effectiveMillis)
+                : findPostponedLimits(amended, previousBeginMillis);
 
         Function<Shadow, Shadow.Builder> reissueCommand = shadow -> {
             Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
@@ -345,7 +365,7 @@ final class EventLifecycle {
             return reissued.clearPrecoolStartMillis();
         };
         RoaringBitmap remaining = assigned.clone();
-        lowered.forEach((limitEndMillis, devices) -> {
+        limits.forEach((limitEndMillis, devices) -> {
             reissueByType(
                     spec,
                     RoaringBitmap.and(remaining, devices),
@@ -354,7 +374,7 @@ final class EventLifecycle {
             remaining.andNot(devices);
         });
         reissueByType(spec, remaining, reissueCommand);
-        return lowered.isEmpty() ? amended : amended.withReplacedLimits(lowered);
+        return limits.isEmpty() ? amended : amended.withReplacedLimits(limits);
     }
 
     private void reissueByType(EventSpec spec, RoaringBitmap devices, Function<Shadow, Shadow.Builder> reissueCommand) {
@@ -375,6 +395,21 @@ final class EventLifecycle {
                 data.programs.groupByLimitEnd(tracked.findExhaustedDevices(RoundApplier.NO_LIMIT), beginMillis);
         cohorts.forEach((limitEndMillis, devices) -> devices.andNot(tracked.findExhaustedDevices(limitEndMillis)));
         cohorts.values().removeIf(RoaringBitmap::isEmpty);
+        return cohorts;
+    }
+
+    /** Returns the new limits of the devices that only pre-cool. They do not begin without a further command. */
+    private Map<Long, RoaringBitmap> findPostponedLimits(TrackedEvent tracked, long previousBeginMillis) {
+        RegionEvent event = tracked.event();
+        long beginMillis = CommandTimes.getPlannedBeginMillis(event);
+        if (beginMillis <= previousBeginMillis || data.version.isVersion5()) {
+            return Map.of();
+        }
+        RoaringBitmap precooled =
+                RoaringBitmap.and(event.assignedDevices(), tracked.findExhaustedDevices(RoundApplier.NO_LIMIT));
+        precooled.andNot(EventPeriods.findLimitedDevices(event.periods().getCohorts(), event.getSpec()));
+        Map<Long, RoaringBitmap> cohorts = data.programs.groupByLimitEnd(precooled, beginMillis);
+        cohorts.remove(RoundApplier.NO_LIMIT);
         return cohorts;
     }
 

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.StoredCohort;
 import io.gridshed.core.region.proto.StoredPeriods;
 import java.util.List;
@@ -90,6 +91,15 @@ public record EventPeriods(
         return occurrenceLogIndex == 0
                 ? devices
                 : uniteDevices(groupByOccurrence().getOrDefault(occurrenceLogIndex, List.of()));
+    }
+
+    /** Returns the devices of those {@code cohorts} that count for the duration limit of the occurrence of {@code spec}. */
+    static RoaringBitmap findLimitedDevices(Iterable<PeriodCohort> cohorts, EventSpec spec) {
+        long limitLogIndex = EventSteps.getLimitLogIndex(spec);
+        return uniteDevices(Iterables.filter(
+                cohorts,
+                cohort -> !cohort.period().getIsPrecooling()
+                        && cohort.period().getOccurrenceLogIndex() == limitLogIndex));
     }
 
     /** Groups the cohorts by {@code occurrence_log_index}. For program limits, each occurrence is an event. */

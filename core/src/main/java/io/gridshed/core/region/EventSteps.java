@@ -1,7 +1,9 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.EventSpecOrBuilder;
 import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.core.region.proto.StepPosition;
 import io.gridshed.core.region.proto.TimePeriod;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,20 @@ public final class EventSteps {
 
     public static EventSpec getWholeSpec(EventSpec spec) {
         return spec.hasPosition() ? spec.getPosition().getWholeSpec() : spec;
+    }
+
+    /** Returns the log index that identifies the present occurrence for program limits. An interruption by an amend keeps it. */
+    static long getLimitLogIndex(EventSpec spec) {
+        StepPosition position = spec.getPosition();
+        return position.hasContinuedLogIndex() ? position.getContinuedLogIndex() : position.getOccurrenceLogIndex();
+    }
+
+    /** Returns whether the present occurrence leads to the event's own start, which alone has a ramp-in and pre-cooling. */
+    static boolean hasFirstStart(EventSpecOrBuilder spec) {
+        StepPosition position = spec.getPosition();
+        return position.getOccurrenceLogIndex() == 0
+                || (position.hasContinuedLogIndex()
+                        && spec.getStartMillis() == position.getWholeSpec().getStartMillis());
     }
 
     /** Returns whether the region has one target from the start of {@code whole} to its end. */

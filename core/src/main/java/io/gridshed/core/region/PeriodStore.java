@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -24,8 +25,11 @@ final class PeriodStore {
     private final ShadowStore shadows;
     private final EventStore events;
     private final ProgramStore programs;
+    private final StateVersion version;
 
-    PeriodStore(DeviceTable devices, ShadowStore shadows, EventStore events, ProgramStore programs) {
+    PeriodStore(
+            DeviceTable devices, ShadowStore shadows, EventStore events, ProgramStore programs, StateVersion version) {
+        this.version = version;
         this.devices = devices;
         this.shadows = shadows;
         this.events = events;
@@ -127,12 +131,32 @@ final class PeriodStore {
         }
         programs.updateSeasonCounts(before, after, editor.getChangedDevices(), editor.keepsStarts());
         events.updateEvent(eventId, tracked -> tracked.withPeriods(after));
-        if (!editor.getEmptyCohorts().isEmpty()) {
-            // The duration limit of a device without a period counts from its next selection.
-            events.updateEvent(
-                    eventId, tracked -> tracked.withoutLimits(RoaringBitmap.andNot(before.devices(), after.devices())));
+        RoaringBitmap unstarted =
+                findUnstartedDevices(events.getStagedEvent(eventId).event(), before, editor);
+        if (!unstarted.isEmpty()) {
+            events.updateEvent(eventId, tracked -> tracked.withoutLimits(unstarted));
         }
         return editor.getEmptyCohorts();
+    }
+
+    /** Returns the released devices that {@code editor} shows not to have begun. Their duration limit counts from their next selection. */
+    private RoaringBitmap findUnstartedDevices(RegionEvent event, EventPeriods before, PeriodEditor editor) {
+        EventPeriods after = event.periods();
+        if (version.isVersion5()) {
+            return editor.getEmptyCohorts().isEmpty()
+                    ? new RoaringBitmap()
+                    : RoaringBitmap.andNot(before.devices(), after.devices());
+        }
+        RoaringBitmap unstarted = EventPeriods.uniteDevices(Iterables.concat(
+                editor.getEmptyCohorts(),
+                Iterables.filter(after.superseded(), cohort -> cohort.period().getIsPrecooling()),
+                Iterables.filter(
+                        editor.getClosedCohorts(), cohort -> cohort.period().getIsPrecooling())));
+        if (!unstarted.isEmpty()) {
+            unstarted.andNot(EventPeriods.uniteDevices(after.current()));
+            unstarted.andNot(EventPeriods.findLimitedDevices(after.getCohorts(), event.getSpec()));
+        }
+        return unstarted;
     }
 
     private void recordStates(
@@ -160,8 +184,7 @@ final class PeriodStore {
                 if (shadow.getKind() == ShadowKind.SHADOW_KIND_RAMP) {
                     editor.openRamp(shadow, members);
                 } else {
-                    editor.openPeriod(
-                            shadow, members, event.getSpec().getPosition().getOccurrenceLogIndex());
+                    editor.openPeriod(shadow, members, EventSteps.getLimitLogIndex(event.getSpec()));
                 }
                 editor.markInterrupted(
                         shadow.getStartByMillis() != 0

@@ -24,7 +24,7 @@ public final class Precooling {
 
     /** Returns for how long the present occurrence of {@code spec} pre-cools. */
     public static long getDurationMillis(EventSpec spec) {
-        return spec.getPosition().getOccurrenceLogIndex() == 0 ? spec.getPrecoolMillis() : 0;
+        return EventSteps.hasFirstStart(spec) ? spec.getPrecoolMillis() : 0;
     }
 
     /** Returns a time before which no device of {@code event} pre-cooled, or {@code Long.MAX_VALUE}. */

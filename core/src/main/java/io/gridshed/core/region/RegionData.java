@@ -47,7 +47,7 @@ final class RegionData {
         registry = new DeviceTableView(() -> devices);
         events = new EventStore(shadows, store);
         programs = new ProgramStore(devices, new SeasonCounter(devices, events, importedPeriods));
-        periods = new PeriodStore(devices, shadows, events, programs);
+        periods = new PeriodStore(devices, shadows, events, programs, version);
         restrictions = new RestrictionStore(store);
         auditLog = new LocalAuditLog(store);
     }

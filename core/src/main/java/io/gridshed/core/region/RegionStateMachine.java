@@ -150,7 +150,7 @@ public final class RegionStateMachine implements RegionState {
                         && (currentData.restrictions.isEndDue(timeMillis)
                                 || currentData.programs.isSeasonDue(timeMillis)))
                 || RestoredEvents.listAdvancingEvents(currentData).stream()
-                        .anyMatch(tracked -> EventLifecycle.isWorkDue(tracked, timeMillis));
+                        .anyMatch(tracked -> EventLifecycle.isWorkDue(data, tracked, timeMillis));
     }
 
     @Override
@@ -297,14 +297,6 @@ public final class RegionStateMachine implements RegionState {
     public List<String> listUnfinishedEventIds() {
         return Lists.transform(
                 data.events.getUnfinishedEvents(), tracked -> tracked.event().getEventId());
-    }
-
-    /** Returns the events that the center should confirm at {@code timeMillis}; see {@link ResumeRule}. */
-    public List<String> listUnconfirmedEventIds(long timeMillis) {
-        return data.events.getUnfinishedEvents().stream()
-                .filter(tracked -> ResumeRule.isConfirmationDue(tracked, timeMillis))
-                .map(tracked -> tracked.event().getEventId())
-                .toList();
     }
 
     /** Returns the end of the last curtailment period of each of {@code devices}, or 0 if it has had none. */

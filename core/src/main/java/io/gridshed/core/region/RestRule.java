@@ -55,7 +55,7 @@ final class RestRule {
         Shadow shadow = data.shadows.getShadow(deviceIndex);
         boolean isOwnDevice = !spec.getEventId().isEmpty()
                 && shadow.getEventId().equals(spec.getEventId())
-                && shadow.getCommandIndex() > spec.getPosition().getOccurrenceLogIndex();
+                && shadow.getCommandIndex() > EventSteps.getLimitLogIndex(spec);
         boolean isCurtailed = shadow.getNotBeforeMillis() <= timeMillis
                 && timeMillis < Eligibility.getHeldUntilMillis(data, deviceIndex);
         return !isOwnDevice && !isCurtailed;

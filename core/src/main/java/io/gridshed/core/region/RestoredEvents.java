@@ -54,7 +54,7 @@ record RestoredEvents(RegionData data, EntryContext context) {
                 released =
                         EventStore.recordRelease(tracked, assigned, AssignmentCause.ASSIGNMENT_CAUSE_REBUILD, rebuild);
             }
-            if (EventLifecycle.isWorkDue(released, context.timeMillis())) {
+            if (EventLifecycle.isWorkDue(data, released, context.timeMillis())) {
                 new EventLifecycle(data, rebuild).advanceEvent(released, /* isElapsedTimeInDoubt= */ false);
             } else {
                 data.events.putEvent(released);

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import com.google.common.primitives.Longs;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.StepPosition;
 import io.gridshed.core.region.proto.TimePeriod;
@@ -18,23 +19,40 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
         }
         return findOccurrence()
                 .filter(occurrence -> occurrence.getStartMillis() <= whole.getStartMillis())
-                .map(_ -> createStepSpec(whole.getStartMillis(), 0));
+                .map(_ -> createStepSpec(whole.getStartMillis(), StepPosition.getDefaultInstance()));
     }
 
-    /** Returns the first step after a gap. An occurrence must be left. */
+    /** Returns the first step of a new occurrence. One must be left. */
     EventSpec selectResumedStep() {
         return createStepSpec(
-                Math.max(timeMillis, findOccurrence().orElseThrow().getStartMillis()), logIndex);
+                Math.max(timeMillis, findOccurrence().orElseThrow().getStartMillis()),
+                StepPosition.newBuilder().setOccurrenceLogIndex(logIndex).build());
+    }
+
+    /** Returns the next step of an event that has stopped at {@code stopped}. Only a gap of the schedule begins a new occurrence. */
+    EventSpec selectResumedStep(EventSpec stopped) {
+        long startMillis = findOccurrence().orElseThrow().getStartMillis();
+        boolean wasInterrupted = startMillis <= whole.getStartMillis()
+                || startMillis < stopped.getEndMillis()
+                || stopped.getEndMillis() <= stopped.getStartMillis();
+        if (!wasInterrupted) {
+            return selectResumedStep();
+        }
+        return createStepSpec(
+                Longs.max(timeMillis, startMillis, whole.getStartMillis()),
+                StepPosition.newBuilder()
+                        .setOccurrenceLogIndex(logIndex)
+                        .setContinuedLogIndex(EventSteps.getLimitLogIndex(stopped))
+                        .build());
     }
 
     /** Returns the step that continues the running occurrence of {@code present}, or nothing if that has to stop. */
     Optional<EventSpec> selectContinuedStep(EventSpec present) {
-        long occurrenceLogIndex = present.getPosition().getOccurrenceLogIndex();
         boolean hasStarted = present.getStartMillis() <= timeMillis;
-        // A resumed occurrence is never postponed in place, because its confirmation holds only for its present start.
+        // A later occurrence is not postponed in place, but pauses until it is near.
         long latestStartMillis = hasStarted
                 ? timeMillis + START_TOLERANCE_MILLIS
-                : Math.max(present.getStartMillis(), occurrenceLogIndex == 0 ? whole.getStartMillis() : 0);
+                : Math.max(present.getStartMillis(), EventSteps.hasFirstStart(present) ? whole.getStartMillis() : 0);
         return findOccurrence()
                 .filter(occurrence ->
                         timeMillis < present.getEndMillis() && occurrence.getStartMillis() <= latestStartMillis)
@@ -42,7 +60,7 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
                         hasStarted
                                 ? present.getStartMillis()
                                 : Math.max(occurrence.getStartMillis(), whole.getStartMillis()),
-                        occurrenceLogIndex));
+                        present.getPosition()));
     }
 
     /** Returns {@code present} with an occurrence that ends now at the latest. No device's return moves later. */
@@ -52,7 +70,7 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
                 && (timeMillis < present.getStartMillis()
                         || timeMillis + START_TOLERANCE_MILLIS
                                 < EventSteps.listSteps(whole).getFirst().getStartMillis());
-        return createSpec(present.getPosition().getOccurrenceLogIndex())
+        return createSpec(present.getPosition())
                 .setTargetWatts(present.getTargetWatts())
                 .setStartMillis(present.getStartMillis())
                 .setRampInMillis(present.getRampInMillis())
@@ -64,12 +82,11 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
                 .build();
     }
 
-    private EventSpec createStepSpec(long startMillis, long occurrenceLogIndex) {
+    private EventSpec createStepSpec(long startMillis, StepPosition position) {
         long endMillis = findOccurrence().orElseThrow().getEndMillis();
-        return createSpec(occurrenceLogIndex)
-                .setTargetWatts(getNextShareWatts(whole, timeMillis))
-                .setStartMillis(startMillis)
-                .setRampInMillis(occurrenceLogIndex == 0 ? whole.getRampInMillis() : 0)
+        EventSpec.Builder step = createSpec(position).setStartMillis(startMillis);
+        return step.setTargetWatts(getNextShareWatts(whole, timeMillis))
+                .setRampInMillis(EventSteps.hasFirstStart(step) ? whole.getRampInMillis() : 0)
                 .setEndMillis(endMillis)
                 .setRestoreWindowMillis(computeRestoreWindowMillis(endMillis))
                 .build();
@@ -96,13 +113,10 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
         return Math.clamp(limitMillis, 0, whole.getRestoreWindowMillis());
     }
 
-    private EventSpec.Builder createSpec(long occurrenceLogIndex) {
+    private EventSpec.Builder createSpec(StepPosition position) {
         return whole.toBuilder()
                 .clearSteps()
-                .setPosition(StepPosition.newBuilder()
-                        .setWholeSpec(whole)
-                        .setStepLogIndex(logIndex)
-                        .setOccurrenceLogIndex(occurrenceLogIndex));
+                .setPosition(position.toBuilder().setWholeSpec(whole).setStepLogIndex(logIndex));
     }
 
     private Optional<TimePeriod> findOccurrence() {

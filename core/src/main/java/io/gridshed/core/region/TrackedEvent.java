@@ -35,7 +35,7 @@ record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMa
 
     /** Returns when the event resumed for its present occurrence, or 0 in its first. */
     long getResumeMillis() {
-        long logIndex = event.getSpec().getPosition().getOccurrenceLogIndex();
+        long logIndex = EventSteps.getLimitLogIndex(event.getSpec());
         return event.revisions().stream()
                 .filter(revision -> revision.logIndex() == logIndex)
                 .mapToLong(EventRevision::timeMillis)

@@ -77,6 +77,11 @@ final class CenterFixture {
         return CellIdentity.newBuilder().setRegion(region).setCellId(cellId).build();
     }
 
+    /** Continues the region's cell from its snapshot, as after a failover. */
+    void restartCell(String region) {
+        cells.put(region, loadCell(getCell(region).captureSnapshot().toList()));
+    }
+
     static RegionStateMachine loadCell(List<SnapshotPart> parts) {
         var cell = new RegionStateMachine();
         cell.restoreSnapshot(parts.iterator());

@@ -22,14 +22,16 @@ class EventAmendmentTest {
     @CsvSource(delimiter = '|', textBlock = """
             0  | target_watts: 500                                      | 0:500 10:0 20:300 30:0 40
             0  | end_millis: 1500000                                    | 0:100 10:0 20:300 25
-            0  | end_millis: 3000000                                    | 0:100 10:0 20:300 50
+            0  | end_millis: 3000000                                    | 0:100 10:0 20:300 30:0 50
+            0  | end_millis: 2100000                                    | 0:100 10:0 20:300 30:0 35
             0  | priority: 90                                           | 0:100 10:0 20:300 30:0 40
             0  | steps { start_millis: 900000 watts: 700 }              | 0:100 10:0 15:700 40
             0  | steps { start_millis: 1500000 } end_millis: 1500000    | 0:100 10:0 20:300 25
             0  | steps { start_millis: 2400000 watts: 700 }             | must be after start
             0  | start_millis: 420000                                   | it began at
-            10 | start_millis: 420000                                   | 7:100 20:0 30:300 40:0 50
-            10 | start_millis: 2100000                                  | 35:300 40:0 50
+            10 | start_millis: 420000                                   | 7:100 17:0 27:300 37:0 50
+            10 | start_millis: 2100000                                  | 35:100 45:0 50
+            10 | start_millis: 4200000 end_millis: 6600000              | 70:100 80:0 90:300 100:0 110
             """)
     void changesOnlyTheStepsThatItNames(int startMinute, String request, String expected) throws IOException {
         EventRecord.Builder event = EventRecord.newBuilder()
@@ -47,7 +49,8 @@ class EventAmendmentTest {
                         event.build(),
                         TextFormat.parse(request, AmendEvent.class),
                         5 * MINUTE_MILLIS,
-                        5 * MINUTE_MILLIS)
+                        5 * MINUTE_MILLIS,
+                        /* isVersion5= */ false)
                 .decideAmend();
 
         assertThat(decision.hasRefusal() ? decision.getRefusal().getDetail() : describeSteps(decision.getEvents(0)))

@@ -52,36 +52,59 @@ class EventStepsTest {
                 .allMatch(state -> state.expiresAtMillis() >= toMillis(10) && state.expiresAtMillis() <= toMillis(15));
         advanceToMinute(15);
         assertThat(region.getCurtailedDevices()).isEmpty();
-        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_PAUSED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"14, 16, false", "15, 16, true", "15, 31, false", "17, 31, true"})
-    void resumesOnlyWithin15MinutesOfAConfirmation(int confirmedMinute, int receivedMinute, boolean isResumeExpected) {
-        startEvent(100, 0, 0, 200);
-        advanceToMinute(receivedMinute);
-        region.deliverEvent(createSpec(1, 100, 0, 0, 200).setConfirmedMillis(toMillis(confirmedMinute)));
-        region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
-
-        advanceToMinute(32);
-        region.addDevices("E1", 0);
-
-        assertThat(region.getDesiredState(0).isCurtailment()).isEqualTo(isResumeExpected);
+        assertThat(region.getEvent("E1").revisions())
+                .anyMatch(revision -> revision.phase() == EventPhase.EVENT_PHASE_PAUSED);
+        assertThat(getSpec().getStartMillis()).isEqualTo(toMillis(20));
     }
 
     @Test
-    void asksForAConfirmationOnlyBeforeAnOccurrence() {
-        startEvent(100, 0, 0, 200);
+    void resumesAfterALongGapWithoutTheCenter() {
+        startEvent(100, 0, 0, 0, 200);
+        advanceToMinute(25);
+        region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
 
-        assertThat(region.state.listUnconfirmedEventIds(toMillis(14))).isEmpty();
-        assertThat(region.state.listUnconfirmedEventIds(toMillis(15))).containsExactly("E1");
+        advanceToMinute(40);
+        region.addDevices("E1", 0);
+
+        assertThat(region.getCurtailedDevices()).containsExactly(0);
+    }
+
+    @Test
+    void resumesAfterAnAmendThatFollowsAnEarlyReturn() {
+        startEvent(100, 0, 0, 0, 200);
+        advanceToMinute(11);
+        region.applyRound(region.planRound("E1", new RoaringBitmap(), RoaringBitmap.bitmapOf(0, 1))
+                .setIsReboundMeasurement(true));
+        advanceToMinute(12);
+
+        region.deliverEvent(createSpec(2, 100, 0, 0, 0, 400));
+        advanceToMinute(40);
+
+        assertThat(region.getEvent("E1").isRunning()).isTrue();
+        assertThat(getSpec().getTargetWatts()).isEqualTo(200);
+    }
+
+    @Test
+    void keepsTheProgramLimitsOfAnOccurrenceThatAnAmendInterrupts() {
+        region.applyChange(change ->
+                change.getPutProgramBuilder().setName("standard").setMaxEventDurationMillis(8 * MINUTE_MILLIS));
+        startEvent(100, 100);
+        advanceToMinute(3);
+        region.deliverEvent(createSpec(2, 100, 100).setIsOutOfScope(true));
+        advanceToMinute(4);
+        region.deliverEvent(createSpec(3, 100, 100));
+        advanceToMinute(4);
+
+        region.addDevices("E1", 0);
+
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(toMillis(8));
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
     }
 
     @Test
     void rejectsARoundOfTheOccurrenceBeforeTheGap() {
         startEvent(100, 0, 100);
         RoundEntry.Builder stale = region.planRound("E1", RoaringBitmap.bitmapOf(2), new RoaringBitmap());
-        confirmAtMinute(9, 100, 0, 100);
         advanceToMinute(16);
 
         assertThat(region.getEvent("E1").isRunning()).isTrue();
@@ -126,7 +149,8 @@ class EventStepsTest {
                 .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true))));
         region.deliverEvent(createSpec(1, 100, 0, 0).setEventId("E2"));
 
-        confirmAtMinute(19, 100, 0, 100);
+        advanceToMinute(19);
+        region.deliverEvent(createSpec(2, 100, 0, 100));
         advanceToMinute(21);
         assertThat(region.getEvent("E1").isOpen()).isFalse();
         advanceToMinute(30);
@@ -137,20 +161,22 @@ class EventStepsTest {
     }
 
     @Test
-    void pausesAfterAnOutageThatSpansAGap() {
+    void beginsANewOccurrenceAfterAnOutageThatSpansAGap() {
         startEvent(100, 0, 100);
         region.nowMillis = toMillis(25);
 
         advanceToMinute(25);
 
-        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_PAUSED);
+        assertThat(region.getCurtailedDevices()).isEmpty();
+        assertThat(region.getEvent("E1").isRunning()).isTrue();
+        assertThat(getSpec().getStartMillis()).isEqualTo(toMillis(25));
     }
 
     @ParameterizedTest
-    @CsvSource({"9, 30", "0, 10"})
-    void endsTheWindowWithTheLastOccurrenceThatRan(int confirmedMinute, int expectedEndMinute) {
+    @CsvSource({"100, 30", "0, 10"})
+    void endsTheWindowWithTheLastOccurrenceThatRan(int amendedWatts, int expectedEndMinute) {
         startEvent(100, 0, 100, 0);
-        confirmAtMinute(confirmedMinute, 100, 0, 100, 0);
+        region.deliverEvent(createSpec(2, 100, 0, amendedWatts, 0).setRestoreWindowMillis(0));
         advanceToMinute(70);
 
         EventWindow window = EventWindow.computeWindow(region.getEvent("E1"), 60);
@@ -164,7 +190,6 @@ class EventStepsTest {
         region.deliverEvent(createSpec(1, 100, 0, 100).setRestoreWindowMillis(4 * MINUTE_MILLIS));
         region.addDevices("E1", 0, 1, 2, 3);
         advanceToMinute(9);
-        region.deliverEvent(createSpec(1, 100, 0, 100).setRestoreWindowMillis(4 * MINUTE_MILLIS));
         assertThat(region.getDesiredStates()).anyMatch(state -> state.expiresAtMillis() > toMillis(11));
         advanceToMinute(70);
 
@@ -184,7 +209,6 @@ class EventStepsTest {
         startEvent(100, 0, 100);
         region.releaseDevices("E1", 0);
         region.confirmStates(0);
-        confirmAtMinute(16, 100, 0, 100);
         advanceToMinute(20);
         region.addDevices("E1", 0, 1);
 
@@ -198,17 +222,11 @@ class EventStepsTest {
         region.addDevices("E1", 0, 1);
     }
 
-    private void confirmAtMinute(int minute, long... watts) {
-        advanceToMinute(minute);
-        region.deliverEvent(createSpec(1, watts));
-    }
-
     private EventSpec.Builder createSpec(int revision, long... watts) {
         EventSpec.Builder spec = RegionFixture.createSpec("E1", revision)
                 .setTargetWatts(500)
                 .setTotalTargetWatts(1000)
-                .setEndMillis(toMillis(10 * watts.length))
-                .setConfirmedMillis(region.nowMillis);
+                .setEndMillis(toMillis(10 * watts.length));
         for (int index = 0; index < watts.length; index++) {
             spec.addSteps(EventSteps.createStep(toMillis(10 * index), toMillis(10 * index + 10), watts[index]));
         }

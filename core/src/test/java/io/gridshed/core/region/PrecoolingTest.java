@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Devices 0, 4, 8 and 12 are thermostats. The event starts at minute 30, and pre-cools from minute 10. */
@@ -70,6 +72,28 @@ class PrecoolingTest {
         EventWindow window = EventWindow.computeWindow(region.getEvent("E1"), 60);
         assertThat(window.rampInStartMillis()).isEqualTo(toMillis(10));
         assertThat(window.startMillis()).isEqualTo(toMillis(30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsTheDurationLimitFromAPostponedStart(boolean isReleased) {
+        region.releaseDevices("E1", 0);
+        region.confirmStates(0);
+        region.applyChange(
+                change -> change.getPutProgramBuilder().setName("standard").setMaxEventDurationMillis(5 * 60_000));
+        region.applyRound(region.planRound("E1", RoaringBitmap.bitmapOf(0), new RoaringBitmap())
+                .setNotBeforeMillis(toMillis(30)));
+        region.advanceTo(toMillis(15));
+        if (isReleased) {
+            region.releaseDevices("E1", 0);
+        }
+
+        region.deliverEvent(createSpec(2).setStartMillis(toMillis(45)));
+        region.confirmStates(0);
+        IntStream.rangeClosed(16, 45).forEach(minute -> region.advanceTo(toMillis(minute)));
+        region.addDevices("E1", 0);
+
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(toMillis(50));
     }
 
     private List<Integer> listPrecoolingDevices() {

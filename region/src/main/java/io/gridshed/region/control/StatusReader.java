@@ -95,7 +95,6 @@ public final class StatusReader {
                         .collect(Collectors.toMap(
                                 RegionEvent::getEventId,
                                 event -> event.getSpec().getRevision())))
-                .addAllUnconfirmedEventIds(state.listUnconfirmedEventIds(nowMillis))
                 .addAllUnfinishedEventIds(state.listUnfinishedEventIds())
                 .setLastCenterSequence(header.getLastCenterSequence())
                 .setLastLocalActionSequence(state.getLastAuditSequence())

@@ -1,11 +1,9 @@
 package io.gridshed.simulator.check;
 
-import com.google.common.collect.Range;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
-import io.gridshed.simulator.history.RoundRecord;
 import java.util.List;
 
 /**
@@ -187,31 +185,5 @@ final class CancelDeliveryChecker extends PromiseChecker {
                                 deadlineMicros,
                                 hasNewerInTransit[device] ? "applied no release" : "was sent nothing",
                                 event.eventId));
-    }
-
-    /** A region that is cut off may have missed a cancel, so it must not resume an event long after its last contact. */
-    @Override
-    void checkRound(RoundRecord round) {
-        EventFacts event = facts.findEvent(round.eventId());
-        if (event == null || round.addedDeviceIds().isEmpty()) {
-            return;
-        }
-        for (Range<Long> gap : event.steps
-                .findCertainGaps(List.of(round.region()), round.committedMicros())
-                .asRanges()) {
-            if (event.startMicros < gap.lowerEndpoint() && gap.lowerEndpoint() <= round.committedMicros()) {
-                long contactMicros =
-                        Math.min(round.committedMicros(), gap.upperEndpoint() - StepFacts.MAX_CONFIRMATION_AGE_MICROS)
-                                - RunFacts.SERVER_SKEW_MICROS;
-                checkCase(
-                        event.steps.mayBeRevisedSince(contactMicros)
-                                || !facts.faults
-                                        .getCutOffPeriods(round.region())
-                                        .encloses(Range.closed(contactMicros, round.committedMicros())),
-                        () -> describeRound(round)
-                                + " resumed after a gap, although the region has been cut off since before time_us="
-                                + contactMicros);
-            }
-        }
     }
 }

@@ -3,7 +3,6 @@ package io.gridshed.simulator.check;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.RoundRecord;
@@ -90,17 +89,12 @@ final class RegionAutonomyChecker extends PromiseChecker {
         });
     }
 
-    /** Returns {@code periods} without the gaps of {@code event}, and the occurrences that the center may not have confirmed. */
+    /** Returns {@code periods} without the gaps of {@code event}, and what follows a gap that ended during an outage of the region. */
     private RangeSet<Long> findStepPeriods(EventFacts event, String region, RangeSet<Long> periods) {
         RangeSet<Long> stepPeriods = TreeRangeSet.create(periods);
         for (Range<Long> gap : event.steps.getPossibleGaps().asRanges()) {
-            long contactMicros =
-                    gap.upperEndpoint() - StepFacts.MAX_CONFIRMATION_AGE_MICROS + RunFacts.SERVER_SKEW_MICROS;
-            boolean isConfirmed = contactMicros <= event.submitSentMicros
-                    || facts.faults.areConnected(
-                            List.of(region, ClusterConfig.CENTER), contactMicros, contactMicros + MAX_ROUND_GAP_MICROS);
-            boolean canResume = isConfirmed
-                    && facts.faults.canServe(region, gap.upperEndpoint() - MAX_ROUND_GAP_MICROS, gap.upperEndpoint());
+            boolean canResume =
+                    facts.faults.canServe(region, gap.upperEndpoint() - MAX_ROUND_GAP_MICROS, gap.upperEndpoint());
             stepPeriods.remove(canResume ? gap : Range.atLeast(gap.lowerEndpoint()));
         }
         return stepPeriods;

@@ -12,9 +12,6 @@ import java.util.List;
 
 /** When an event's requests ask for a shed. Times are in microseconds. */
 final class StepFacts {
-    /** An occurrence after a gap needs contact with the center at most this long before its start. */
-    static final long MAX_CONFIRMATION_AGE_MICROS = 15 * 60 * RunFacts.MICROS_PER_SECOND;
-
     /** The attempts of each submit and amend that was not refused. */
     private final List<List<OperatorRecord>> requests = new ArrayList<>();
 
@@ -58,13 +55,6 @@ final class StepFacts {
             gaps.removeAll(sheds);
         }
         return gaps;
-    }
-
-    /** Returns whether the center may have committed a submit or an amend at or after {@code timeMicros}. */
-    boolean mayBeRevisedSince(long timeMicros) {
-        return requests.stream()
-                .anyMatch(request -> request.stream()
-                        .noneMatch(attempt -> RunFacts.isCommitted(attempt) && attempt.receivedMicros() < timeMicros));
     }
 
     private static RangeSet<Long> findRanges(OperatorRecord attempt, boolean isShed) {

@@ -35,18 +35,18 @@ class StepPromisesTest {
     }
 
     @Test
-    void detectsAResumeAfterALongPartition() {
-        addRounds(createCutOffHistory(1100), 1100, 1200).assertViolates("resumed after a gap", Promise.P4);
+    void acceptsAResumeAfterALongPartition() {
+        addRounds(createCutOffHistory(1100), 1100, 1200).assertKeeps(Promise.P9);
     }
 
     @Test
-    void acceptsARegionThatStaysPausedAfterALongPartition() {
-        createCutOffHistory(1100).assertKeeps(Promise.P9);
+    void detectsARegionThatStaysPausedAfterALongPartition() {
+        createCutOffHistory(1100).assertViolates("had no round", Promise.P9);
     }
 
     @Test
     void acceptsAResumeAfterAShortPartition() {
-        addRounds(createCutOffHistory(800), 800, 1200).assertKeeps(Promise.P4);
+        addRounds(createCutOffHistory(800), 800, 1200).assertKeeps(Promise.P9);
     }
 
     @Test

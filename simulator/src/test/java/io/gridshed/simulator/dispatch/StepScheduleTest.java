@@ -21,7 +21,6 @@ class StepScheduleTest {
 
         run.loop.runUntil(5 * STEP_SECONDS - 800);
         run.region.deliverSpec(EventSteps.getWholeSpec(run.region.getEvent("E1").getSpec()).toBuilder()
-                .setConfirmedMillis(run.loop.getNowMillis())
                 .build());
         run.loop.runUntil(8 * STEP_SECONDS);
 
