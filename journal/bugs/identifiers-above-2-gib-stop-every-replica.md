@@ -16,3 +16,5 @@ Snapshots hold pages and no addresses, so their format is unchanged, and a site 
 ## Test
 
 `DeviceIdTableTest.findsAndRestoresIdsBeyondTheRangeOfAnAddress` uses spans of two pages.
+
+Run once at full size: the released table threw at 33,029,137 identifiers of 64 bytes, and the new one held and found 68M.

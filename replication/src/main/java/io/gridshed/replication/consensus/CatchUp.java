@@ -6,7 +6,6 @@ import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +29,7 @@ public final class CatchUp {
     private final ReplicaView replica;
     private final PeerCaller peers;
     private final VoteFilter voteFilter;
-    private final Set<LogPeer> knownPeers;
+    private final Set<LogPeer> knownPeers = ConcurrentHashMap.newKeySet();
     private final Stopwatch sinceStart = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
     private long fenceTerm;
@@ -40,7 +39,12 @@ public final class CatchUp {
         this.replica = replica;
         this.peers = peers;
         this.voteFilter = voteFilter;
-        knownPeers = new HashSet<>(options.peers());
+        knownPeers.addAll(options.peers());
+    }
+
+    /** Adds addresses to ask, from any thread. A replica on an empty disk may know only those of retired voters. */
+    public void addPeers(List<LogPeer> members) {
+        knownPeers.addAll(members);
     }
 
     /**

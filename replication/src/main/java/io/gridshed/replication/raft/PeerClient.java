@@ -140,6 +140,12 @@ final class PeerClient implements PeerCaller, AutoCloseable {
                 .thenAccept(_ -> {});
     }
 
+    /** Does not wait for the outcome, since the caller repeats this while {@code follower} does not answer. */
+    void announceMembers(LogPeer follower, List<LogPeer> members) {
+        byte[] request = Members.toMemberList(members).toByteArray();
+        var _ = callPeer(follower, protocol.getAnnounceMembersMethod(), request, createOptions(SILENCE_TIMEOUT));
+    }
+
     @Override
     public void close() {
         synchronized (this) {

@@ -3,6 +3,7 @@ package io.gridshed.replication.raft;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.proto.MemberList;
 import io.gridshed.replication.proto.TransferRequest;
@@ -12,6 +13,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -37,6 +39,7 @@ final class PeerProtocol {
     private final MethodDescriptor<byte[], byte[]> changeMembersMethod;
     private final MethodDescriptor<byte[], byte[]> fenceTermMethod;
     private final MethodDescriptor<byte[], byte[]> transferMethod;
+    private final MethodDescriptor<byte[], byte[]> announceMembersMethod;
     private final String serviceName;
 
     /** The service name includes {@code groupName}, so that a misconfigured peer of another group cannot answer. */
@@ -47,6 +50,7 @@ final class PeerProtocol {
         changeMembersMethod = createMethod("ChangeMembers", MethodDescriptor.MethodType.UNARY);
         transferMethod = createMethod("TransferFiles", MethodDescriptor.MethodType.UNARY);
         fenceTermMethod = createMethod("FenceTerm", MethodDescriptor.MethodType.UNARY);
+        announceMembersMethod = createMethod("AnnounceMembers", MethodDescriptor.MethodType.UNARY);
     }
 
     /** A stream that answers each empty message, in order, with a fresh {@code ReplicaStatus}. */
@@ -64,6 +68,11 @@ final class PeerProtocol {
         return changeMembersMethod;
     }
 
+    /** Takes the leader's {@code MemberList}, as addresses for a replica that is catching up, and returns no bytes. */
+    MethodDescriptor<byte[], byte[]> getAnnounceMembersMethod() {
+        return announceMembersMethod;
+    }
+
     /** Takes a term as 8 bytes in big-endian order, and returns no bytes. */
     MethodDescriptor<byte[], byte[]> getFenceTermMethod() {
         return fenceTermMethod;
@@ -78,8 +87,13 @@ final class PeerProtocol {
             Supplier<LocalReplica> replica,
             LongFunction<CompletableFuture<?>> fenceTerm,
             Supplier<List<FollowerAppender>> appenders,
-            SnapshotReceiver receiver) {
+            SnapshotReceiver receiver,
+            Consumer<List<LogPeer>> addPeers) {
         return ServerServiceDefinition.builder(serviceName)
+                .addMethod(announceMembersMethod, createHandler(request -> {
+                    addPeers.accept(Members.toLogPeers(parseMessage(MemberList.parser(), request)));
+                    return CompletableFuture.completedFuture(EMPTY);
+                }))
                 .addMethod(transferMethod, createHandler(request -> receiveChunk(receiver, request)))
                 .addMethod(
                         fenceTermMethod,

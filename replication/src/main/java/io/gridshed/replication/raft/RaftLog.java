@@ -28,6 +28,7 @@ import io.gridshed.replication.consensus.SlowFlushDetector;
 import io.gridshed.replication.consensus.SnapshotSchedule;
 import io.gridshed.replication.consensus.SoleVoterCheck;
 import io.gridshed.replication.consensus.VoteFilter;
+import io.gridshed.replication.consensus.VoterDiscovery;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +44,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
@@ -52,6 +54,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +63,7 @@ public final class RaftLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(2);
     private static final Duration LEADER_SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
     /** A removed node's other log may need its vote to remove it too. */
@@ -81,6 +85,7 @@ public final class RaftLog implements ReplicatedLog {
     private final RaftServer server;
     private final LocalReplica replica;
     private final PeerClient peers;
+    private final VoterDiscovery discovery;
     private final QuorumBarrier barrier;
     private final ProposalSender sender;
     private final Thread monitorThread;
@@ -94,13 +99,14 @@ public final class RaftLog implements ReplicatedLog {
     /** Submits proposals, which blocks while the disk is behind. */
     private final ScheduledThreadPoolExecutor senderThread;
 
-    /** Replaces stalled connections, which blocks for seconds. */
+    /** Replaces stalled connections and discovers voters, which blocks for seconds. */
     private final ScheduledThreadPoolExecutor reconnectThread;
 
     /** Runs {@link LeaderSupervisor}, which waits for peers. */
     private final ScheduledThreadPoolExecutor supervisorThread;
 
     private volatile boolean isStarted;
+    private volatile @Nullable CatchUp catchUp;
     private long ledTerm = NOT_LEADING;
 
     private enum StartMode {
@@ -175,8 +181,8 @@ public final class RaftLog implements ReplicatedLog {
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
         var protocol = new PeerProtocol(options.groupName());
-        var peerService =
-                protocol.createService(this::getReplica, this::fenceTerm, this::getAppenders, snapshots.getReceiver());
+        var peerService = protocol.createService(
+                this::getReplica, this::fenceTerm, this::getAppenders, snapshots.getReceiver(), this::addPeers);
         var callerFilter = new CallerFilter(
                 options.nodeId(),
                 protocol.getStatusMethod().getFullMethodName(),
@@ -212,6 +218,7 @@ public final class RaftLog implements ReplicatedLog {
                 .build();
         peers = new PeerClient(options);
         replica = new LocalReplica(server, options, directory, snapshots, peers, this::isReady, checkpoints);
+        discovery = new VoterDiscovery(options.nodeId(), replica, peers);
         sender = new ProposalSender(options, proposals, replica, peers, senderThread, this::runGuarded);
         barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
     }
@@ -270,6 +277,8 @@ public final class RaftLog implements ReplicatedLog {
             replica.checkTermIsStored();
             supervisor.superviseLeader();
         });
+        schedulePeriodicTask(supervisorThread, ANNOUNCEMENT_INTERVAL, this::announceMembers);
+        schedulePeriodicTask(reconnectThread, Duration.ofSeconds(1), discovery::queryVoters);
         schedulePeriodicTask(
                 reconnectThread,
                 Duration.ofSeconds(1),
@@ -380,7 +389,27 @@ public final class RaftLog implements ReplicatedLog {
     /** A new replica may have to catch up from the node that it replaces, which its configuration no longer lists. */
     private boolean isUnknownCallerAccepted(String nodeId) {
         return !directory.isInitialized()
-                || replica.getMembers().stream().map(LogPeer::nodeId).anyMatch(nodeId::equals);
+                || replica.getMembers().stream().map(LogPeer::nodeId).anyMatch(nodeId::equals)
+                || (isStarted && discovery.isNewVoter(nodeId));
+    }
+
+    private void addPeers(List<LogPeer> members) {
+        CatchUp started = catchUp;
+        if (started != null && !ready.isDone()) {
+            started.addPeers(members);
+        }
+    }
+
+    /** A follower refuses appends until it has heard from the voters, and its configuration may list none of them. */
+    private void announceMembers() {
+        List<LogPeer> members = replica.getMembers();
+        Set<String> silentIds = transport.getAppenders().stream()
+                .filter(appender -> appender.getSilence().compareTo(ANNOUNCEMENT_INTERVAL) > 0)
+                .map(appender -> appender.getFollowerId().toString())
+                .collect(Collectors.toSet());
+        members.stream()
+                .filter(member -> silentIds.contains(member.nodeId()))
+                .forEach(follower -> peers.announceMembers(follower, members));
     }
 
     private PeerClient getPeers() {
@@ -411,7 +440,9 @@ public final class RaftLog implements ReplicatedLog {
                         SoleVoterCheck.isDiskOutdated(options, peers, RatisTypes.toPosition(soleVoterEntry.get()));
                 startReplica(isOutdated ? StartMode.AS_NON_MEMBER : StartMode.AS_STORED);
             }
-            new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> sender.proposeEntry(null));
+            var started = new CatchUp(options, replica, peers, voteFilter);
+            catchUp = started;
+            started.runUntilReady(() -> sender.proposeEntry(null));
             directory.markInitialized();
             checkpoints.commitCheckpoint(replica, peers, sender::proposeEntry);
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,6 +46,8 @@ final class TestGroup implements AutoCloseable {
     private String bindHost = HOST;
     private volatile boolean isCertificateKnown = true;
     private final List<LogPeer> peers = new ArrayList<>();
+    private final Map<Integer, List<LogPeer>> outdatedPeers = new ConcurrentHashMap<>();
+    private final Map<Integer, LogOptions.TlsFiles> ownTlsFiles = new ConcurrentHashMap<>();
     private final List<DatagramSocket> portReservations = new ArrayList<>();
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
     private final Map<Integer, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
@@ -109,6 +112,26 @@ final class TestGroup implements AutoCloseable {
         isCertificateKnown = false;
     }
 
+    /** Gives each of the first {@code nodeCount} nodes a certificate with its identifier. Call this before they start. */
+    TestGroup issueCertificates(int nodeCount) throws IOException {
+        Path trustedFile = root.resolve("trusted.crt");
+        for (int node = 0; node < nodeCount; node++) {
+            LogOptions.TlsFiles files = TestCertificates.createTlsFiles(root.resolve("tls/n" + node));
+            Files.write(
+                    trustedFile,
+                    Files.readAllBytes(files.certificate()),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
+            ownTlsFiles.put(node, new LogOptions.TlsFiles(files.certificate(), files.privateKey(), trustedFile));
+        }
+        return this;
+    }
+
+    /** Keeps later peers out of the configuration of {@code node}. Callers then need certificates of their own. */
+    void freezeConfiguration(int node) {
+        outdatedPeers.put(node, List.copyOf(peers));
+    }
+
     List<LogPeer> getPeers(int... nodes) {
         return IntStream.of(nodes).mapToObj(this::getPeer).toList();
     }
@@ -143,15 +166,21 @@ final class TestGroup implements AutoCloseable {
     }
 
     LogOptions getOptions(int node) {
+        List<LogPeer> configuredPeers = outdatedPeers.getOrDefault(node, peers);
         return new LogOptions(
                 GROUP_NAME,
                 getPeer(node).nodeId(),
-                peers,
+                configuredPeers,
                 bindHost,
                 getDirectory(node),
-                tlsFiles,
+                ownTlsFiles.getOrDefault(node, tlsFiles),
                 tuning,
-                _ -> isCertificateKnown ? LogOptions.CallerSite.SAME : LogOptions.CallerSite.UNKNOWN,
+                callerId -> isCertificateKnown
+                                && (!outdatedPeers.containsKey(node)
+                                        || configuredPeers.stream()
+                                                .anyMatch(peer -> peer.nodeId().equals(callerId)))
+                        ? LogOptions.CallerSite.SAME
+                        : LogOptions.CallerSite.UNKNOWN,
                 error -> fatalErrors.put(node, error));
     }
 
