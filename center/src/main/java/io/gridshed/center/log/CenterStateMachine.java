@@ -5,6 +5,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.gridshed.core.center.CenterInputs;
 import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -56,7 +57,7 @@ public final class CenterStateMachine implements StateMachine {
         CenterEntry parsed = parseMessage(CenterEntry.parser(), entry, "The center entry at index=" + index);
         byte[] result = readState(current -> {
             changed.signalAll();
-            return current.applyEntry(parsed);
+            return CenterInputs.applyEntry(current, parsed);
         });
         if (parsed.getRequest().hasPutTopology()) {
             topologyListener.run();

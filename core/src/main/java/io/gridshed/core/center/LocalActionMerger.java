@@ -89,7 +89,7 @@ final class LocalActionMerger {
                             ? record.getCancelHardEndsMillis(index)
                             : record.getTimeMillis() + cancel.getRampMillis());
         }
-        for (int index = 0; index < record.getCancelledRevisionsCount(); index++) {
+        for (int index = 0; index < Math.min(record.getCancelledRevisionsCount(), cancel.getEventIdsCount()); index++) {
             events.recordAppliedRevision(cancel.getEventIds(index), region, record.getCancelledRevisions(index));
         }
     }

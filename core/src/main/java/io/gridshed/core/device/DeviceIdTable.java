@@ -37,7 +37,9 @@ public final class DeviceIdTable {
     /** With many more, the first slots and their page translations are evicted before their use. */
     private static final int PREFETCH_COUNT = 64;
 
-    private static final int INDEX_MASK = (1 << 27) - 1;
+    public static final int MAX_COUNT = (1 << 27) - 1;
+
+    private static final int INDEX_MASK = MAX_COUNT;
 
     /** The identifiers of one parallel task. No two tasks share a word of a bit set. */
     private static final int BLOCK_SIZE = 4 * Long.SIZE;

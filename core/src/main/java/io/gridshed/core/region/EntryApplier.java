@@ -1,5 +1,7 @@
 package io.gridshed.core.region;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.format.Bitmaps;
@@ -28,6 +30,9 @@ record EntryApplier(RegionData data) {
             if (entry.hasFragment()) {
                 Optional<ByteString> content = data.fragments.addFragment(entry.getFragment(), context.timeMillis());
                 assembledEntry = content.isPresent() ? ControlEntry.parseFrom(content.get()) : null;
+                checkArgument(
+                        assembledEntry == null || assembledEntry.getFormatVersion() == entry.getFormatVersion(),
+                        "The fragments have another format_version than their content");
             }
         } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
             return context.createRejection(Rejection.REJECTION_INVALID, String.valueOf(exception.getMessage()));

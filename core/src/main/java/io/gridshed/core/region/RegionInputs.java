@@ -24,13 +24,16 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.selection.EventDesigns;
 import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.Limits;
 import io.gridshed.protocol.message.MeteringKind;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The checks that an entry passes before it changes anything. Each throws {@link IllegalArgumentException} with the
@@ -133,6 +136,8 @@ public final class RegionInputs {
                 checkActions(entry.getRound().getDefaultActions());
                 Bitmaps.decodeBitmap(entry.getRound().getAddedDevices());
                 Bitmaps.decodeBitmap(entry.getRound().getReleasedDevices());
+                EventDesigns.findCandidates(entry.getRound().getDesign());
+                EventDesigns.findCandidates(entry.getRound().getLateDesign());
             }
             case SEAL_EVENTS ->
                 checkArgument(
@@ -144,11 +149,13 @@ public final class RegionInputs {
             case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
             case CONFIRMATIONS -> Bitmaps.decodeBitmap(entry.getConfirmations().getDevices());
-            case CLOSE_OWNERSHIP ->
+            case CLOSE_OWNERSHIP -> {
+                Bitmaps.decodeBitmap(entry.getCloseOwnership().getConfirmedDevices());
                 entry.getCloseOwnership().getCohortsList().forEach(cohort -> {
                     checkTime("end_millis", cohort.getEndMillis());
                     Bitmaps.decodeBitmap(cohort.getDevices());
                 });
+            }
             case ADVANCE_TIME, RESET_TIME, FRAGMENT, IS_SEND_WINDOW_LONG -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
         }
@@ -219,11 +226,15 @@ public final class RegionInputs {
                     checkRegistryChange(copy);
                 });
             case END_OPT_OUTS_EVENT_ID -> checkId("end_opt_outs_event_id", change.getEndOptOutsEventId());
-            case RESTORE_EVENTS ->
-                Iterables.concat(
-                                change.getRestoreEvents().getOpenEventsList(),
-                                change.getRestoreEvents().getClosedEventsList())
-                        .forEach(RegionInputs::checkEventSpec);
+            case RESTORE_EVENTS -> {
+                Set<String> eventIds = new HashSet<>();
+                for (EventSpec spec : Iterables.concat(
+                        change.getRestoreEvents().getOpenEventsList(),
+                        change.getRestoreEvents().getClosedEventsList())) {
+                    checkEventSpec(spec);
+                    checkArgument(eventIds.add(spec.getEventId()), "event_id=%s is listed twice", spec.getEventId());
+                }
+            }
             case PUT_TEMPERATURES -> TimeSeriesStore.checkSeries(change.getPutTemperatures());
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());

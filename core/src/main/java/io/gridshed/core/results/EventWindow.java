@@ -3,6 +3,7 @@ package io.gridshed.core.results;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.math.LongMath;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.Precooling;
@@ -59,7 +60,8 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
         beginMillis = occurrenceLogIndex == 0
                 ? Math.clamp(
                         Precooling.getFirstStartMillis(event),
-                        beginMillis - Precooling.MAX_DURATION.toMillis() - MAX_RAMP_IN_POSTPONEMENT_MILLIS,
+                        LongMath.saturatedSubtract(
+                                beginMillis, Precooling.MAX_DURATION.toMillis() + MAX_RAMP_IN_POSTPONEMENT_MILLIS),
                         beginMillis)
                 : beginMillis;
         boolean hasCurtailed = beginMillis < hardEndMillis && !event.wasFinishedBy(beginMillis - 1);
