@@ -41,6 +41,9 @@ public final class LogRestorer {
     /** The chunks that this restore has authenticated. A generation shares no others with its predecessors. */
     private final Set<String> intactChunkNames = new HashSet<>();
 
+    /** Before {@link #end} if records were discarded. */
+    private LogArchive.End replayEnd;
+
     private boolean hasReplayed;
     private String writer = WRITER;
 
@@ -50,6 +53,7 @@ public final class LogRestorer {
     private LogRestorer(LogArchive archive, LogArchive.End end) {
         this.archive = archive;
         this.end = end;
+        replayEnd = end;
     }
 
     /** Reads the archive's end, to which all other methods refer. */
@@ -57,12 +61,52 @@ public final class LogRestorer {
         return new LogRestorer(archive, archive.findEnd(ArchiveHead.getDefaultInstance()));
     }
 
+    /** Returns the head of the last record that a replay uses. */
     public ArchiveHead getHead() {
-        return end.head();
+        return replayEnd.head();
+    }
+
+    /** Returns whether a node has appended since {@link #openArchive}. */
+    public boolean hasLaterRecords() throws IOException {
+        return !archive.listSequences(end.lastSequence()).isEmpty();
+    }
+
+    public boolean hasDiscardedRecords() {
+        return !replayEnd.equals(end);
+    }
+
+    /** Makes a replay end before the first damaged object that it would need. It deletes nothing. */
+    public void discardDamagedRecords() throws IOException {
+        while (!isEmpty()) {
+            try {
+                verifyArchive();
+                return;
+            } catch (DamagedArchiveException e) {
+                long sequence = replayEnd.head().getSnapshotSequence();
+                while (sequence <= replayEnd.lastSequence() && isReadable(sequence)) {
+                    sequence++;
+                }
+                // Without a damaged record, the damage is in the snapshot's files.
+                discardRecordsFrom(
+                        sequence <= replayEnd.lastSequence()
+                                ? sequence
+                                : replayEnd.head().getSnapshotSequence());
+                if (isEmpty()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Makes a replay end before the first record that {@link #findFirstRecordBeyond} would name. */
+    public void discardRecordsBeyond(long prerequisiteIndex) throws IOException {
+        while (replayEnd.head().getPrerequisiteIndex() > prerequisiteIndex) {
+            discardRecordsFrom(replayEnd.head().getSequence());
+        }
     }
 
     public boolean isEmpty() {
-        return end.lastSequence() == 0;
+        return replayEnd.lastSequence() == 0;
     }
 
     /** Returns whether the last record is the snapshot of a backup, which no node has continued. */
@@ -127,7 +171,8 @@ public final class LogRestorer {
         record.getHeadBuilder()
                 .setSequence(sequence)
                 .setSnapshotSequence(sequence)
-                .setOriginSequence(hasReplayed ? end.head().getOriginSequence() : sequence)
+                .setOriginSequence(
+                        hasReplayed && !hasDiscardedRecords() ? end.head().getOriginSequence() : sequence)
                 .setGeneration(end.head().getGeneration() + 1)
                 .setPosition(LogTail.createPosition(lastIndex))
                 .setTimeMillis(nowMillis)
@@ -138,7 +183,7 @@ public final class LogRestorer {
                 .setReplaySequence(sequence)
                 .addAllFiles(new SnapshotUploader(archive)
                         .uploadFiles(directory, FileTime.fromMillis(0), sequence, intactChunkNames));
-        if (!archive.listSequences(end.lastSequence()).isEmpty() || !archive.createRecord(record)) {
+        if (hasLaterRecords() || !archive.createRecord(record)) {
             throw new IOException(
                     "A node has written to archive=%s during the restore. Stop every node of that site, and restore again."
                             .formatted(archive.getName()));
@@ -147,12 +192,25 @@ public final class LogRestorer {
         return new RestoredLog(LogArchive.computeFirstTerm(record.getHead().getGeneration()), lastIndex, directory);
     }
 
+    private void discardRecordsFrom(long sequence) throws IOException {
+        replayEnd = new LogArchive.End(archive.findHeadBefore(sequence));
+    }
+
+    private boolean isReadable(long sequence) throws IOException {
+        try {
+            var _ = archive.readRecord(sequence);
+            return true;
+        } catch (DamagedArchiveException _) {
+            return false;
+        }
+    }
+
     /** An earlier snapshot with more entries gives the same state as a damaged later one. */
     private ArchivedSnapshot findIntactSnapshot(@Nullable Path directory) throws IOException {
         if (isEmpty()) {
             throw new IOException("archive=" + archive.getName() + " is empty");
         }
-        long sequence = archive.readRecord(end.lastSequence()).getHead().getSnapshotSequence();
+        long sequence = archive.readRecord(replayEnd.lastSequence()).getHead().getSnapshotSequence();
         DamagedArchiveException firstDamage = null;
         while (sequence > 0) {
             try {
@@ -173,7 +231,7 @@ public final class LogRestorer {
     private long findPreviousSnapshot(long snapshotSequence) throws IOException {
         try {
             ArchiveHead head = archive.readRecord(snapshotSequence - 1).getHead();
-            return head.getGeneration() == end.head().getGeneration() ? head.getSnapshotSequence() : 0;
+            return head.getGeneration() == replayEnd.head().getGeneration() ? head.getSnapshotSequence() : 0;
         } catch (DamagedArchiveException _) {
             return 0;
         }
@@ -222,7 +280,7 @@ public final class LogRestorer {
     private void readEntries(ArchivedSnapshot snapshot, Consumer<ArchivedEntry> consumer) throws IOException {
         long index = snapshot.getLastIndex();
         String damage = "a snapshot replaces them";
-        for (long sequence = snapshot.getReplaySequence(); sequence <= end.lastSequence(); sequence++) {
+        for (long sequence = snapshot.getReplaySequence(); sequence <= replayEnd.lastSequence(); sequence++) {
             ArchiveRecord record;
             try {
                 record = archive.readRecord(sequence);
@@ -240,7 +298,7 @@ public final class LogRestorer {
                 }
             }
         }
-        if (index != end.head().getPosition().getIndex()) {
+        if (index != replayEnd.head().getPosition().getIndex()) {
             throw new DamagedArchiveException(
                     "archive=%s lacks the entries after index=%d: %s".formatted(archive.getName(), index, damage));
         }

@@ -150,6 +150,28 @@ class ArchiverTest {
     }
 
     @Test
+    void everyDamagedObjectLeavesAPrefixThatTheOperatorCanAccept() throws IOException {
+        leader.archiveEntries("later", 10, SECOND);
+        int shortenedCount = 0;
+        for (Path file : listObjects("records")) {
+            byte[] content = corruptFile(file);
+            LogRestorer restorer = LogRestorer.openArchive(TestReplica.openArchive(store));
+            var restored = new TestReplica.ListStateMachine();
+
+            restorer.discardDamagedRecords();
+            restorer.replayArchive(restored, directory.resolve("replay"));
+
+            assertThat(leader.state.entries).startsWith(restored.entries.toArray(String[]::new));
+            assertThat(restored.entries.size()).isGreaterThanOrEqualTo(leader.state.entries.size() - 2);
+            assertThat(restorer.hasDiscardedRecords()).isEqualTo(!restored.entries.equals(leader.state.entries));
+            shortenedCount += restorer.hasDiscardedRecords() ? 1 : 0;
+            Files.write(file, content);
+        }
+
+        assertThat(shortenedCount).isEqualTo(2);
+    }
+
+    @Test
     void refusesRecordUnderAnotherName() throws IOException {
         List<Path> records = listObjects("records");
         Files.copy(records.get(1), records.get(2), StandardCopyOption.REPLACE_EXISTING);

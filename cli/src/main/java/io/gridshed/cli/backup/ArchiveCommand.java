@@ -70,13 +70,19 @@ public final class ArchiveCommand {
                             paramLabel = "SITE",
                             split = ",",
                             description = "Every site that is lost.")
-                    List<String> selectedSites)
+                    List<String> selectedSites,
+            @Option(
+                            names = "--accept-data-loss",
+                            description = "End each log before its first damaged object, and lose the later changes.")
+                    boolean acceptsDataLoss,
+            @Option(names = "--drill", description = SiteRestorer.DRILL_DESCRIPTION) boolean isDrill)
             throws IOException, InterruptedException {
         Set<String> sites = new LinkedHashSet<>(selectedSites);
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
         PrintWriter progress = command.commandLine().getErr();
         sites.forEach(cluster.readConfig()::checkSite);
-        SiteRestorer.restoreSites(cluster, ArchiveSource.openArchive(cluster, progress), sites, progress);
+        SiteRestorer.restoreSites(
+                cluster, ArchiveSource.openArchive(cluster, acceptsDataLoss, progress), sites, isDrill, progress);
         SiteRestorer.printNextSteps(sites, command.commandLine().getOut());
         return ExitStatus.SUCCESS;
     }

@@ -33,16 +33,18 @@ final class ArchiveSource implements RestoreSource {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    private final boolean acceptsDataLoss;
     private final PrintWriter warnings;
     private final Map<String, ArchiveHead> controlHeads = new HashMap<>();
     private final Set<String> incompleteSites = new HashSet<>();
 
-    private ArchiveSource(PrintWriter warnings) {
+    private ArchiveSource(boolean acceptsDataLoss, PrintWriter warnings) {
+        this.acceptsDataLoss = acceptsDataLoss;
         this.warnings = warnings;
     }
 
     /** Refuses a location that no record proves to be the cluster's, or whose logs are of two histories. */
-    static ArchiveSource openArchive(ClusterDirectory cluster, PrintWriter warnings)
+    static ArchiveSource openArchive(ClusterDirectory cluster, boolean acceptsDataLoss, PrintWriter warnings)
             throws IOException, InterruptedException {
         ClusterConfig config = cluster.readConfig();
         try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
@@ -59,7 +61,7 @@ final class ArchiveSource implements RestoreSource {
             }
             checkBackupRestoreIsComplete(logs);
         }
-        return new ArchiveSource(warnings);
+        return new ArchiveSource(acceptsDataLoss, warnings);
     }
 
     /** Throws unless the archived readings refer only to control entries up to {@code control}. */
@@ -67,17 +69,29 @@ final class ArchiveSource implements RestoreSource {
         long controlIndex = control.getPosition().getIndex();
         if (readings.getHead().getPrerequisiteIndex() > controlIndex) {
             throw new DamagedArchiveException(
-                    "The archive of site=%s has control entries only up to index=%d, and its readings refer to later ones from object=%s on. If those entries are lost, delete that record and the later ones."
+                    "The archive of site=%s has control entries only up to index=%d, and its readings refer to later ones from object=%s on. If those entries are lost, restore with --accept-data-loss."
                             .formatted(site, controlIndex, readings.findFirstRecordBeyond(controlIndex)));
         }
     }
 
     @Override
     public void checkLog(String site, LogKind log, LogRestorer archive) throws IOException {
+        ArchiveHead control = controlHeads.getOrDefault(site, ArchiveHead.getDefaultInstance());
+        if (acceptsDataLoss) {
+            archive.discardRecordsBeyond(control.getPosition().getIndex());
+            archive.discardDamagedRecords();
+        }
+        checkPrerequisite(site, control, archive);
         if (log == LogKind.CONTROL) {
             controlHeads.put(site, archive.getHead());
-        } else {
-            checkPrerequisite(site, controlHeads.getOrDefault(site, ArchiveHead.getDefaultInstance()), archive);
+        }
+        if (archive.hasDiscardedRecords()) {
+            incompleteSites.add(site);
+            warnings.printf(
+                    "The changes of %s/%s after %s are lost%n",
+                    site,
+                    log.getLogName(),
+                    Instant.ofEpochMilli(archive.getHead().getTimeMillis()));
         }
         if (archive.isEmpty()) {
             incompleteSites.add(site);
@@ -96,7 +110,13 @@ final class ArchiveSource implements RestoreSource {
                     site,
                     log.getLogName(),
                     Instant.ofEpochMilli(archive.getHead().getTimeMillis()));
-            archive.replayArchive(stateMachine, directory);
+            try {
+                archive.replayArchive(stateMachine, directory);
+            } catch (DamagedArchiveException e) {
+                throw new DamagedArchiveException(
+                        e.getMessage()
+                                + ". Replace the object from a copy, or pass --accept-data-loss to 'gridshed archive restore'.");
+            }
         }
         return archive.getRestoredIndex();
     }
@@ -105,7 +125,7 @@ final class ArchiveSource implements RestoreSource {
     public void detachCell(String region, RegionStateMachine state, long logIndex) {
         state.detachFromCell(logIndex);
         if (incompleteSites.contains(region)) {
-            // Another location may have had published versions.
+            // The missing records may have had published versions.
             state.skipResultVersions(SystemTimeSource.INSTANCE.getEpochMillis());
         }
     }

@@ -88,7 +88,8 @@ public final class BackupCommand {
                             names = "--ignore-archive",
                             description =
                                     "Return every site to the backup, and lose all later changes, whatever the archive has.")
-                    boolean ignoresArchive)
+                    boolean ignoresArchive,
+            @Option(names = "--drill", description = SiteRestorer.DRILL_DESCRIPTION) boolean isDrill)
             throws IOException, InterruptedException {
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
         List<String> allSites = cluster.readConfig().getSiteNames();
@@ -107,7 +108,7 @@ public final class BackupCommand {
             emptyRegions.forEach(
                     region -> progress.println("The backup lacks region=" + region + ", which starts empty"));
         }
-        Map<String, OldReadings> oldReadings = SiteRestorer.restoreSites(cluster, source, sites, progress);
+        Map<String, OldReadings> oldReadings = SiteRestorer.restoreSites(cluster, source, sites, isDrill, progress);
         SiteRestorer.printNextSteps(sites, command.commandLine().getOut());
         try (var archive = OldReadingsArchive.openArchive(cluster, progress)) {
             for (var region : oldReadings.entrySet()) {

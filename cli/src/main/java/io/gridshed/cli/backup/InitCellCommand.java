@@ -62,6 +62,7 @@ public final class InitCellCommand implements Callable<Integer> {
                 cluster,
                 new EmptySource(progress),
                 Set.of(cluster.readConfig().getRegion(region).name()),
+                /* isDrill= */ false,
                 progress);
         return ExitStatus.SUCCESS;
     }

@@ -10,12 +10,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.archive.Archiver;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
-import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.CenterFence;
@@ -51,6 +51,9 @@ import java.util.TreeSet;
 
 /** Creates the logs of some sites' nodes, each as a new generation of its archive. A failure before the last step leaves no node directory. */
 final class SiteRestorer {
+    static final String DRILL_DESCRIPTION =
+            "Rehearse with a copy of the archive. The restored center then has no webhooks.";
+
     /** A site that has written nothing to the archive for this long counts as stopped. */
     private static final Duration SILENCE_TIMEOUT = Archiver.HEARTBEAT_INTERVAL.multipliedBy(2);
 
@@ -58,6 +61,7 @@ final class SiteRestorer {
     private final ClusterConfig config;
     private final RestoreSource source;
     private final PrintWriter progress;
+    private final boolean isDrill;
     private final StagingDirectory staging;
     private final Table<String, LogKind, LogRestorer> archives = HashBasedTable.create();
     private final List<StagedLog> stagedLogs = new ArrayList<>();
@@ -68,7 +72,12 @@ final class SiteRestorer {
     private record StagedLog(String site, LogKind log, long lastIndex, Path snapshotDirectory) {}
 
     private SiteRestorer(
-            ClusterDirectory cluster, RestoreSource source, StagingDirectory staging, PrintWriter progress) {
+            ClusterDirectory cluster,
+            RestoreSource source,
+            boolean isDrill,
+            StagingDirectory staging,
+            PrintWriter progress) {
+        this.isDrill = isDrill;
         this.cluster = cluster;
         this.source = source;
         this.staging = staging;
@@ -79,16 +88,19 @@ final class SiteRestorer {
     /** Returns the files that each restored region expects in the archive. */
     @CanIgnoreReturnValue
     static Map<String, OldReadings> restoreSites(
-            ClusterDirectory cluster, RestoreSource source, Set<String> sites, PrintWriter progress)
+            ClusterDirectory cluster, RestoreSource source, Set<String> sites, boolean isDrill, PrintWriter progress)
             throws IOException, InterruptedException {
         try (var staging = new StagingDirectory(cluster.resolvePath("restore-staging"))) {
-            var restorer = new SiteRestorer(cluster, source, staging, progress);
+            var restorer = new SiteRestorer(cluster, source, isDrill, staging, progress);
             restorer.createNodes(sites);
             return restorer.oldReadings;
         }
     }
 
     private void createNodes(Set<String> sites) throws IOException, InterruptedException {
+        Checks.checkInput(
+                !isDrill || sites.containsAll(config.getSiteNames()),
+                "--drill needs every site, because a restored site contacts the others");
         checkNodesAreGone(sites);
         try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
             openArchives(sites, new ClusterArchive(store, config, cluster.getSecrets()));
@@ -150,13 +162,16 @@ final class SiteRestorer {
                 0,
                 SILENCE_TIMEOUT.toMillis()));
         for (Table.Cell<String, LogKind, LogRestorer> opened : archives.cellSet()) {
-            ArchiveHead head = LogRestorer.openArchive(
-                            clusterArchive.openLog(opened.getRowKey(), opened.getColumnKey()))
-                    .getHead();
-            Checks.checkInput(
-                    head.equals(opened.getValue().getHead()),
-                    "node=%s of site=%s still writes to the archive, so another deployment of it is running"
-                            .formatted(head.getWriter(), opened.getRowKey()));
+            if (opened.getValue().hasLaterRecords()) {
+                throw new InvalidInputException(
+                        "node=%s of site=%s still writes to the archive, so another deployment of it is running"
+                                .formatted(
+                                        clusterArchive
+                                                .openLog(opened.getRowKey(), opened.getColumnKey())
+                                                .readHead()
+                                                .getWriter(),
+                                        opened.getRowKey()));
+            }
         }
     }
 
@@ -186,7 +201,13 @@ final class SiteRestorer {
         }
         checkCenterHasHistory();
         try {
-            center.recoverFromCells(new CenterRecovery.Inputs(cells, restoredSites, nowMillis, source.isBackup()));
+            center.recoverFromCells(new CenterRecovery.Inputs(
+                    cells,
+                    restoredSites,
+                    nowMillis,
+                    source.isBackup(),
+                    getArchive(ClusterConfig.CENTER, LogKind.CENTER).hasDiscardedRecords(),
+                    isDrill));
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -61,7 +61,8 @@ record SourceSelector(ClusterDirectory cluster, BackupSource backup, PrintWriter
                     backupLogs.isEmpty()
                             ? "Using the archive, which has everything that the backup has"
                             : "Using the backup for logs=" + backupLogs + ", where it is newer than the archive");
-            return new MergedSource(ArchiveSource.openArchive(cluster, progress), backup, backupLogs);
+            return new MergedSource(
+                    ArchiveSource.openArchive(cluster, /* acceptsDataLoss= */ false, progress), backup, backupLogs);
         }
         Set<String> newerLogs = selectLogs(orders, ArchiveOrder.NEWER, ArchiveOrder.DIVERGED);
         Checks.checkInput(

@@ -1,19 +1,14 @@
 package io.gridshed.cli.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,26 +30,13 @@ public abstract class DownloadCommand extends OperatorCommand {
                 text.transferTo(getOut());
             }
         } else {
-            writeFile(client, request, outputFile);
+            OutputFiles.writeNewFile(outputFile, output -> {
+                try (InputStream body = client.openResponse(request)) {
+                    body.transferTo(output);
+                }
+            });
+            getErr().println("Wrote " + outputFile);
         }
         return ExitStatus.SUCCESS;
-    }
-
-    /** Writes to a temporary file, which has owner-only permissions, so that a failed export leaves no partial file. */
-    private void writeFile(OperatorClient client, ApiRequest request, Path file) throws IOException {
-        Checks.checkInput(!Files.exists(file), "--output=" + file + " already exists");
-        Path directory = requireNonNull(file.toAbsolutePath().getParent());
-        Checks.checkInput(Files.isDirectory(directory), "The directory of --output=" + file + " does not exist");
-        Path temporaryFile = Files.createTempFile(directory, ".export-", ".tmp");
-        try {
-            try (InputStream body = client.openResponse(request);
-                    OutputStream output = Files.newOutputStream(temporaryFile)) {
-                body.transferTo(output);
-            }
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
-        getErr().println("Wrote " + file);
     }
 }

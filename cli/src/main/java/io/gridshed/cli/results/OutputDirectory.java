@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.gridshed.replication.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +33,9 @@ final class OutputDirectory implements Closeable {
     }
 
     void commitFiles() throws IOException {
+        DurableFiles.syncTree(staging);
         Files.move(staging, target, StandardCopyOption.REPLACE_EXISTING);
+        DurableFiles.syncPath(requireNonNull(target.getParent()));
     }
 
     /** Discards the files unless they were committed. */

@@ -45,9 +45,20 @@ public final class CenterRecovery {
      *
      * @param cells by region: the present state of each surviving cell, and the restored state of each lost one
      * @param nowMillis the epoch below which the surviving cells reject a center
+     * @param hasLostRecords whether the restore ends before the archive does
+     * @param isDrill whether the lost sites still run elsewhere
      */
     public record Inputs(
-            Map<String, RegionStateMachine> cells, Set<String> lostSites, long nowMillis, boolean isBackup) {}
+            Map<String, RegionStateMachine> cells,
+            Set<String> lostSites,
+            long nowMillis,
+            boolean isBackup,
+            boolean hasLostRecords,
+            boolean isDrill) {
+        public Inputs(Map<String, RegionStateMachine> cells, Set<String> lostSites, long nowMillis, boolean isBackup) {
+            this(cells, lostSites, nowMillis, isBackup, false, false);
+        }
+    }
 
     CenterRecovery(CenterState center, Inputs inputs) {
         this.center = center;
@@ -62,13 +73,15 @@ public final class CenterRecovery {
         center.getApprovals().closeOpenRequests();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
-        // A cell that the center has yet to register gets a later epoch then.
-        inputs.cells().keySet().stream()
-                .filter(center.getCells().getRegions()::contains)
-                .toList()
-                .forEach(this::fenceCell);
-        if (inputs.isBackup()) {
+        inputs.cells().keySet().forEach(this::fenceCell);
+        if (inputs.isBackup() || inputs.hasLostRecords()) {
             skipResultVersions();
+        }
+        if (inputs.isDrill()) {
+            center.getFeed()
+                    .listWebhooks()
+                    .forEach(webhook -> center.getFeed()
+                            .putWebhook(webhook.toBuilder().clearUrl().build()));
         }
         center.getAuditLog()
                 .appendRecord(AuditRecord.newBuilder()

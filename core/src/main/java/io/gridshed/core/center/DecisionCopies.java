@@ -29,6 +29,10 @@ public final class DecisionCopies {
         DecisionCopy.Builder copy = request.toBuilder();
         OpenAdrTable openAdr = center.getOpenAdr();
         for (EventRecord event : decision.getEventsList()) {
+            center.getApprovals().listRequests().stream()
+                    .filter(held -> !held.getOverrideReason().isEmpty()
+                            && held.getEventId().equals(event.getEventId()))
+                    .forEach(copy::addOverrides);
             openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, event.getEventId())
                     .ifPresent(object -> {
                         openAdr.findObject(OpenAdrObject.Type.TYPE_PROGRAM, object.getParentId())
@@ -53,6 +57,7 @@ public final class DecisionCopies {
             return;
         }
         center.recoverDecision(copy.getDecision());
+        copy.getOverridesList().forEach(center.getApprovals()::putRequest);
         EventTable events = center.getEvents();
         for (EventRecord decided : copy.getDecision().getEventsList()) {
             Optional<EventRecord> known = events.findEvent(decided.getEventId());

@@ -11,6 +11,7 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.GrantApproval;
 import io.gridshed.core.center.proto.HeldRequest;
 import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
@@ -391,6 +392,20 @@ class DecisionCopiesTest {
                         .orElseThrow()
                         .getPrincipal())
                 .isEqualTo("app");
+    }
+
+    @Test
+    void recoversAnEmergencyOverride() {
+        center.submitRequest(createHeldRequest());
+        center.submitRequest(createEventRequest()
+                .setRequestId("override")
+                .setGrantApproval(GrantApproval.newBuilder().setApprovalId("A1").setOverrideReason("frequency")));
+
+        restoreCenter();
+
+        assertThat(center.state.getApprovals().listRequests())
+                .extracting(HeldRequest::getOverrideReason)
+                .containsExactly("frequency");
     }
 
     private static OperatorRequest.Builder createHeldRequest() {
