@@ -2,6 +2,7 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.OptOutReports;
@@ -126,6 +127,15 @@ final class MemoryControlLog {
         DeviceRecord device = committedState.getRegistry().getDeviceRecord(deviceIndex);
         appendChange(change -> change.setEnrollDevices(
                 EnrollDevices.newBuilder().addDevices(device.toBuilder().setKeyGeneration(keyGeneration))));
+    }
+
+    void setConnector(int deviceIndex, String connector, ExpiryEnforcer enforcer, String vendorGroup) {
+        DeviceRecord device = committedState.getRegistry().getDeviceRecord(deviceIndex);
+        appendChange(change -> change.setEnrollDevices(EnrollDevices.newBuilder()
+                .addDevices(device.toBuilder()
+                        .setConnector(connector)
+                        .setExpiryEnforcer(enforcer.ordinal())
+                        .setVendorGroup(vendorGroup))));
     }
 
     void releaseDevice(int deviceIndex, String destinationRegion) {

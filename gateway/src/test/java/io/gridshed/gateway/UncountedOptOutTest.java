@@ -2,6 +2,7 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;
@@ -41,6 +42,29 @@ class UncountedOptOutTest {
     }
 
     @Test
+    void survivesADelayedSyncFromBeforeIt() {
+        DeviceStatus delayed = createStatus(false, 0);
+        isCurtailedBySync(true, 0);
+
+        isCurtailedBySync(delayed);
+
+        assertThat(cell.log.getCommittedState().isOptedOutLocally(0)).isTrue();
+    }
+
+    @Test
+    void yieldsToTheDevicesOwnCounterAfterAConnectorsTimedOne() {
+        cell.nodes
+                .getFirst()
+                .control
+                .submitLocalOptOut(0, 0, OptOutReports.toTimedCounter(1_800_000_000_000L, false), false);
+        cell.runFor(3000);
+
+        isCurtailedBySync(true, 1);
+
+        assertThat(cell.log.getCommittedState().isOptedOutLocally(0)).isTrue();
+    }
+
+    @Test
     void withholdsACurtailmentBeforeTheCommit() {
         cell.nodes.forEach(node -> node.control.dropsOptOuts = true);
         cell.log.curtailAllDevices("E1");
@@ -59,7 +83,11 @@ class UncountedOptOutTest {
     }
 
     private boolean isCurtailedBySync(boolean isOptedOut, int counter) {
-        var request = new SyncRequest(createStatus(isOptedOut, counter), true, false, 0, 0, 0, null);
+        return isCurtailedBySync(createStatus(isOptedOut, counter));
+    }
+
+    private boolean isCurtailedBySync(DeviceStatus status) {
+        var request = new SyncRequest(status, true, false, 0, 0, 0, null);
         List<SyncReply> replies = new ArrayList<>();
         shard.handleSync(
                 0,
@@ -72,7 +100,10 @@ class UncountedOptOutTest {
                 && current.command().state().isCurtailment();
     }
 
-    private static DeviceStatus createStatus(boolean isOptedOut, int counter) {
-        return new DeviceStatus(SequenceNumber.ZERO, false, isOptedOut, counter, 0, 0, 0);
+    /** Returns the status of a device that has applied its present state. */
+    private DeviceStatus createStatus(boolean isOptedOut, int counter) {
+        SequenceNumber applied =
+                cell.log.getCommittedState().getShadows().getDesiredState(0).sequenceNumber();
+        return new DeviceStatus(applied, false, isOptedOut, counter, 0, 0, 0);
     }
 }

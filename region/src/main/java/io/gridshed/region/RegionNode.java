@@ -11,6 +11,7 @@ import io.gridshed.gateway.digest.DigestStreams;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.CellRevocations;
+import io.gridshed.region.control.ConnectorFence;
 import io.gridshed.region.control.EquipmentReleases;
 import io.gridshed.region.control.RegionConnectorService;
 import io.gridshed.region.control.RegionControl;
@@ -121,6 +122,7 @@ public final class RegionNode {
                 readingSink,
                 registers.ignoreImpossibleBoundaries(context.config().readingIntervalS(), readingSink::getMaxEndMillis),
                 closer);
+        control.setSendFence(new ConnectorFence(context, state, connectorHub)::startFence);
         services.add(new RegionConnectorService(connectorHub, new EquipmentReleases(state, observations, control)));
         adapters.startRpcServer(context, connectorHub, services, closer);
 

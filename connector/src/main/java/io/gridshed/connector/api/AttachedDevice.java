@@ -24,6 +24,21 @@ public interface AttachedDevice {
     /** Reports that the equipment has accepted {@code directive}. */
     void confirmDirective(Directive directive);
 
+    /** Reports that the equipment is no longer under the curtailment that it has accepted, although no directive has ended it. */
+    void withdrawConfirmation();
+
+    /** Returns the curtailment that the equipment is under now, by the confirmations of this process or an earlier one. */
+    Optional<Directive> findRunningCurtailment();
+
+    /** Returns the region time at which the equipment was last reachable before this attachment, or 0. */
+    long getEarlierContactMillis();
+
+    /**
+     * Returns how many devices the registry has in the device's fixed group, with those that were removed or are in another region. It
+     * is 0 without a group, and before the first directive.
+     */
+    int getVendorGroupSize();
+
     /**
      * Reports a new measurement. The cell uses it until its age is 60 s plus the device's {@code refresh_s}.
      *
@@ -42,8 +57,20 @@ public interface AttachedDevice {
      */
     void setReachable(boolean isReachable);
 
-    /** Reports the resident's opt-out. Until the first call, the cell keeps the state that it has. */
+    /**
+     * Sets why the adapter would not curtail the equipment, or the empty string. Meanwhile no event selects the device, and
+     * {@code device show} prints the reason.
+     */
+    void setExclusion(String reason);
+
+    /** Reports the resident's present opt-out state. Until the first report, the cell keeps the state that it has. */
     void setOptedOut(boolean isOptedOut);
+
+    /**
+     * Reports the opt-out state at a region time. The report with the latest time wins, whichever process made it. The result completes
+     * when an opt-out is durable.
+     */
+    CompletableFuture<Void> reportOptOut(boolean isOptedOut, long timeMillis);
 
     /**
      * Completes when {@code readings} are durable. Readings that the cell rejects for good are dropped and counted. The

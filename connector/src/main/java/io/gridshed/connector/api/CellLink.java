@@ -20,9 +20,13 @@ public interface CellLink {
 
     /**
      * Passes {@code consumer} each device that the region has enrolled to this connector, now or later, and passes it
-     * again after {@link DeviceListener#handleRemoval} if it is still or again enrolled.
+     * again after {@link DeviceListener#handleRemoval} if it is still or again enrolled. It also passes each device that
+     * {@linkplain DeviceProfile#hasDeparted has departed}, for as long as the connector may owe it a release or readings.
      */
     void subscribeToEnrollments(Consumer<DeviceProfile> consumer);
+
+    /** Returns false until the subscribers have had every device, and from a removal until they have had that device's new profile. */
+    boolean hasListedEnrollments();
 
     /** Starts to follow a device's desired state. An earlier attachment of the device to this process is removed. */
     AttachedDevice attachDevice(DeviceProfile profile, DeviceListener listener);

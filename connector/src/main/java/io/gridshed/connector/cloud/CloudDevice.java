@@ -58,12 +58,29 @@ final class CloudDevice {
                 previous.deviceId(), previous.groupId(), previous.isOnline(), previous.isOptedOut(), schedule, false);
     }
 
-    void reportState(boolean isVendorReachable) {
-        if (attachment != null && !isRemoved) {
-            attachment.setReachable(isVendorReachable && state != null && state.isOnline());
+    /** Returns the attachment of a device that this region has enrolled to the connector now. */
+    Optional<AttachedDevice> findEnrolledAttachment() {
+        return Optional.ofNullable(attachment)
+                .filter(present -> !isRemoved && !present.getProfile().hasDeparted());
+    }
+
+    /** Returns the schedule that this region must end. A later one of a device that has left is its new region's or connector's. */
+    Optional<Schedule> findOwnSchedule(long nowMillis) {
+        return findSchedule(nowMillis)
+                .filter(schedule -> attachment != null
+                        && (!attachment.getProfile().hasDeparted()
+                                || schedule.endMillis()
+                                        <= attachment.getProfile().departureMillis()));
+    }
+
+    /** @param exclusion why the device's unit cannot be commanded, or the empty string */
+    void reportState(boolean isVendorReachable, String exclusion) {
+        findEnrolledAttachment().ifPresent(enrolled -> {
+            enrolled.setExclusion(exclusion);
+            enrolled.setReachable(isVendorReachable && state != null && state.isOnline());
             if (state != null) {
-                attachment.setOptedOut(state.isOptedOut());
+                enrolled.setOptedOut(state.isOptedOut());
             }
-        }
+        });
     }
 }

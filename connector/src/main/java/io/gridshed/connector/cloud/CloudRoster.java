@@ -18,8 +18,9 @@ final class CloudRoster {
         return devices.computeIfAbsent(deviceId, _ -> new CloudDevice());
     }
 
-    Collection<CloudDevice> getDevices() {
-        return devices.values();
+    /** A group appears once for each member. */
+    Collection<CommandUnit> getUnits() {
+        return unitsByDeviceId.values();
     }
 
     /** Returns nothing until the vendor has listed the device. */

@@ -92,7 +92,6 @@ final class CommandReconciler implements DeviceListener {
             CloudDevice device = roster.getDevice(profile.deviceId());
             device.attachment = attachment;
             device.isRemoved = false;
-            device.reportState(isVendorReachable);
             changedDeviceIds.add(profile.deviceId());
         });
     }
@@ -142,6 +141,7 @@ final class CommandReconciler implements DeviceListener {
     }
 
     private void planCorrection(CommandUnit unit, long regionMillis) {
+        unit.reportStates(isVendorReachable, regionMillis);
         Optional<Correction> correction = unit.findCorrection(AttachedDevice::findLastDirective, regionMillis);
         // Until the first list is complete, a group may have a member that has not been listed.
         boolean isIncomplete = unit.isGroup
@@ -159,7 +159,7 @@ final class CommandReconciler implements DeviceListener {
         for (CloudDevice member : unit.members) {
             if (member.isRemoved
                     && !member.isStateStale
-                    && member.findSchedule(regionMillis).isEmpty()) {
+                    && member.findOwnSchedule(regionMillis).isEmpty()) {
                 member.attachment = null;
             }
         }
@@ -183,7 +183,6 @@ final class CommandReconciler implements DeviceListener {
         listMillis = monotonicClock.getAsLong();
         for (DeviceState state : page.devices()) {
             changedUnits.addAll(roster.updateState(state));
-            roster.getDevice(state.deviceId()).reportState(isVendorReachable);
         }
         cursor = requireNonNull(page.cursor(), "The vendor's page has no cursor");
         hasMoreChanges = page.hasMore();
@@ -258,7 +257,7 @@ final class CommandReconciler implements DeviceListener {
     private void setVendorReachable(boolean isReachable) {
         if (isReachable != isVendorReachable) {
             isVendorReachable = isReachable;
-            roster.getDevices().forEach(device -> device.reportState(isReachable));
+            changedUnits.addAll(roster.getUnits());
         }
     }
 }

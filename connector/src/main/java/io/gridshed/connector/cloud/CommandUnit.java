@@ -3,6 +3,7 @@ package io.gridshed.connector.cloud;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.cloud.VendorApi.Target;
+import io.gridshed.connector.vendor.FixedGroups;
 import io.gridshed.connector.vendor.Schedule;
 import io.gridshed.protocol.message.SequenceNumber;
 import java.util.ArrayList;
@@ -53,7 +54,29 @@ final class CommandUnit {
 
     /** Returns the command that makes the vendor agree with the cell, or nothing if it does or either side is unknown. */
     Optional<Correction> findCorrection(Function<AttachedDevice, Optional<Directive>> findDirective, long nowMillis) {
+        // A unit without an enrolled member belongs to another region, or to no program of this utility.
+        if (members.stream()
+                .allMatch(member -> member.findEnrolledAttachment().isEmpty()
+                        && member.findOwnSchedule(nowMillis).isEmpty())) {
+            return Optional.empty();
+        }
         return findDirectives(findDirective).flatMap(directives -> compareSchedules(directives, nowMillis));
+    }
+
+    /** Tells the cell what the vendor has listed, so that it neither selects nor counts a device that is not commanded. */
+    void reportStates(boolean isVendorReachable, long nowMillis) {
+        String exclusion = FixedGroups.findExclusion(
+                members.stream()
+                        .flatMap(member -> member.findEnrolledAttachment().stream())
+                        .map(AttachedDevice::getProfile)
+                        .toList(),
+                members.size());
+        for (CloudDevice member : members) {
+            boolean isReturned =
+                    !member.isStateStale && member.findSchedule(nowMillis).isEmpty();
+            member.findEnrolledAttachment().filter(_ -> isReturned).ifPresent(AttachedDevice::withdrawConfirmation);
+            member.reportState(isVendorReachable, exclusion);
+        }
     }
 
     /**
@@ -93,16 +116,15 @@ final class CommandUnit {
     private Optional<List<Directive>> findDirectives(Function<AttachedDevice, Optional<Directive>> findDirective) {
         List<Directive> directives = new ArrayList<>(members.size());
         for (CloudDevice member : members) {
-            boolean isReleased = member.isRemoved || (member.state != null && member.state.isOptedOut());
-            (member.attachment == null || isReleased ? Optional.of(RELEASE) : findDirective.apply(member.attachment))
+            member.findEnrolledAttachment()
+                    .filter(_ -> member.state == null || !member.state.isOptedOut())
+                    .map(findDirective)
+                    .orElse(Optional.of(RELEASE))
                     .ifPresent(directives::add);
         }
         boolean isDecided =
                 directives.size() == members.size() || !directives.stream().allMatch(Directive::isCurtailment);
-        // A unit without an attachment belongs to another region, or to no program of this utility.
-        return isDecided
-                        && streamAttachments().findAny().isPresent()
-                        && members.stream().noneMatch(member -> member.isStateStale)
+        return isDecided && members.stream().noneMatch(member -> member.isStateStale)
                 ? Optional.of(directives)
                 : Optional.empty();
     }
@@ -116,6 +138,12 @@ final class CommandUnit {
             return held.isEmpty() ? Optional.empty() : Optional.of(new Correction(null, 0, Urgency.RELEASE));
         }
         long endMillis = desired.endMillis();
+        if (directives.stream().anyMatch(Directive::isShortening)) {
+            boolean isWithinRamp =
+                    held.stream().allMatch(schedule -> schedule.eventId().equals(desired.eventId()));
+            return Optional.of(new Correction(null, isWithinRamp ? endMillis : 0, Urgency.RELEASE))
+                    .filter(_ -> !isWithinRamp || held.stream().anyMatch(schedule -> schedule.endMillis() > endMillis));
+        }
         if (held.size() < members.size()
                 || !held.stream()
                         .allMatch(schedule -> schedule.withEnd(endMillis).equals(desired))) {

@@ -3,10 +3,12 @@ package io.gridshed.connector.cloud;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.protocol.message.Action;
@@ -18,10 +20,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** The batch API of docs/reference/vendor-clouds.md, over HTTP with a bearer token. Thread-safe. */
 public final class HttpVendorApi implements VendorApi, AutoCloseable {
@@ -61,7 +66,31 @@ public final class HttpVendorApi implements VendorApi, AutoCloseable {
 
     @Override
     public UsagePage queryUsage(UsageQuery query) throws IOException, InterruptedException {
-        return MAPPER.readValue(sendRequest("usage", createPost(USAGE_PATH, query), USAGE_TIMEOUT), UsagePage.class);
+        return parseUsage(sendRequest("usage", createPost(USAGE_PATH, query), USAGE_TIMEOUT));
+    }
+
+    /** A value that is no number affects only its own interval or series, since a repeated query would get it again. */
+    static UsagePage parseUsage(byte[] body) throws IOException {
+        JsonNode series = MAPPER.readTree(body).path("series");
+        if (!series.isArray()) {
+            throw new IOException("The vendor's answer to operation=usage has no list of series");
+        }
+        return new UsagePage(Streams.stream(series)
+                .map(item -> new UsageSeries(
+                        item.path("device_id").asText(),
+                        item.path("start_ms").asLong(),
+                        roundNumbers(item.path("energy_wh")),
+                        roundNumbers(item.path("curtailed_s"))))
+                .toList());
+    }
+
+    private static List<@Nullable Integer> roundNumbers(JsonNode values) {
+        List<@Nullable Integer> numbers = new ArrayList<>();
+        values.forEach(value -> numbers.add(
+                value.isNumber() && value.canConvertToInt()
+                        ? Integer.valueOf((int) Math.rint(value.doubleValue()))
+                        : null));
+        return numbers;
     }
 
     @Override

@@ -66,11 +66,12 @@ public interface VendorApi {
     /** @param series ascending for each device, which has one per run of consecutive intervals */
     record UsagePage(List<UsageSeries> series) {}
 
+    /** An interval with a null in either list has no reading. */
     record UsageSeries(
             String deviceId,
             @JsonProperty("start_ms") long startMillis,
-            @JsonProperty("energy_wh") List<Integer> energyWattHours,
-            @JsonProperty("curtailed_s") List<Integer> curtailedSeconds) {}
+            @JsonProperty("energy_wh") List<@Nullable Integer> energyWattHours,
+            @JsonProperty("curtailed_s") List<@Nullable Integer> curtailedSeconds) {}
 
     /** The vendor has refused a request because of its quota, without any effect. */
     final class QuotaException extends IOException {

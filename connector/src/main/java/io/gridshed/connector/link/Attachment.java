@@ -1,6 +1,7 @@
 package io.gridshed.connector.link;
 
 import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.gateway.link.SendFences;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
@@ -19,7 +20,7 @@ import java.util.function.UnaryOperator;
  */
 abstract class Attachment {
     /** How long after the node's send window a curtailment may be in transit through this process. */
-    static final int MAX_TRANSIT_MILLIS = 500;
+    static final int MAX_TRANSIT_MILLIS = (int) SendFences.MAX_TRANSIT_TIME.toMillis();
 
     private static final int KEEPALIVE_MILLIS = 25_000;
 

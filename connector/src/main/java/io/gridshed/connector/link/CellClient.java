@@ -49,6 +49,7 @@ final class CellClient {
     private int usableNodeMask;
     private long routeVersion;
     private volatile int servingNodeCount;
+    private volatile long sendFenceMillis = Long.MIN_VALUE;
 
     /** Not modified once it is here. */
     private volatile @Nullable RegionClock clock;
@@ -100,6 +101,15 @@ final class CellClient {
     long findStreamNumber(String deviceId, boolean isStandby) {
         int nodeIndex = selectNode(deviceId, isStandby);
         return nodeIndex < 0 ? 0 : usableStreamNumbers[nodeIndex];
+    }
+
+    /** Returns the time up to which a read of a curtailment no longer permits sending it. Any thread may call this. */
+    long getSendFenceMillis() {
+        return sendFenceMillis;
+    }
+
+    void startSendFence() {
+        sendFenceMillis = context.thread().getNowMillis();
     }
 
     void retryRequest(LinkRequest request) {

@@ -111,14 +111,14 @@ public final class ConnectorLink implements CellLink {
     }
 
     @Override
+    public boolean hasListedEnrollments() {
+        return enrollments.isComplete();
+    }
+
+    @Override
     public AttachedDevice attachDevice(DeviceProfile profile, DeviceListener listener) {
         var attachment = new EquipmentAttachment(
-                profile,
-                homeCell,
-                context,
-                listener,
-                !hasSubscriber,
-                () -> enrollments.forgetDevice(profile.deviceId()));
+                profile, homeCell, context, listener, !hasSubscriber, () -> enrollments.forgetDevice(profile));
         context.thread().submitTask(attachment::startAttachment);
         return attachment;
     }

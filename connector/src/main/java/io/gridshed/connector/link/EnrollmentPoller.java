@@ -1,5 +1,7 @@
 package io.gridshed.connector.link;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.LinkProfile;
@@ -7,10 +9,12 @@ import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Lists the connector's devices for an adapter that attaches them itself. Only the link's thread calls it. */
@@ -25,6 +29,11 @@ final class EnrollmentPoller {
     private final LinkContext context;
     private final List<Consumer<DeviceProfile>> consumers = new ArrayList<>();
     private final Map<String, DeviceProfile> announcedProfiles = new LinkedHashMap<>();
+
+    /** The announced departures that the present sweep has yet to list. */
+    private final Set<String> unlistedDepartedIds = new HashSet<>();
+
+    private volatile boolean isComplete;
     private int position;
     private long nextPollMillis = Long.MIN_VALUE;
     private long nextSweepMillis = Long.MIN_VALUE;
@@ -43,7 +52,9 @@ final class EnrollmentPoller {
                 MeteringKind.valueOf(profile.getMetering().toUpperCase(Locale.ROOT)),
                 profile.getRefreshS(),
                 profile.getVendorGroup(),
-                profile.getKeyGeneration());
+                profile.getKeyGeneration(),
+                profile.getHasComfortLimit(),
+                profile.getDepartureMs());
     }
 
     void addConsumer(Consumer<DeviceProfile> consumer) {
@@ -51,10 +62,16 @@ final class EnrollmentPoller {
         announcedProfiles.values().forEach(consumer);
     }
 
-    /** Announces the device again if the next sweep lists it. */
-    void forgetDevice(String deviceId) {
-        if (announcedProfiles.remove(deviceId) != null) {
+    /** See {@link ConnectorLink#hasListedEnrollments}. Any thread may call this. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Announces the device again if the next sweep lists it. A departure is announced once, since its attachment is meant to end. */
+    void forgetDevice(DeviceProfile profile) {
+        if (!profile.hasDeparted() && announcedProfiles.remove(profile.deviceId(), profile)) {
             nextSweepMillis = Long.MIN_VALUE;
+            isComplete = false;
         }
     }
 
@@ -65,6 +82,8 @@ final class EnrollmentPoller {
         nextPollMillis = Long.MAX_VALUE;
         if (position == 0) {
             nextSweepMillis = nowMillis + SWEEP_INTERVAL_MILLIS;
+            unlistedDepartedIds.addAll(Maps.filterValues(announcedProfiles, DeviceProfile::hasDeparted)
+                    .keySet());
         }
         var _ = cell.sendRequest(
                         "",
@@ -75,7 +94,20 @@ final class EnrollmentPoller {
     }
 
     private void handlePage(ProfilePage page) {
-        page.getProfilesList().forEach(profile -> announceIfChanged(decodeProfile(profile, cell.getRegion())));
+        for (LinkProfile profile : Iterables.concat(page.getProfilesList(), page.getDepartedProfilesList())) {
+            unlistedDepartedIds.remove(profile.getDeviceId());
+            announceIfChanged(decodeProfile(profile, cell.getRegion()));
+        }
+        if (page.getIsLast()) {
+            for (String deviceId : Iterables.consumingIterable(unlistedDepartedIds)) {
+                announcedProfiles.remove(deviceId);
+                removeAttachment(deviceId);
+            }
+            if (nextSweepMillis != Long.MIN_VALUE) {
+                // This follows the announcements.
+                context.thread().submitTask(() -> isComplete = nextSweepMillis != Long.MIN_VALUE);
+            }
+        }
         position = page.getIsLast() && context.thread().getNowMillis() >= nextSweepMillis ? 0 : page.getNextPosition();
         if (!page.getIsLast()) {
             nextPollMillis = Long.MIN_VALUE;
@@ -86,11 +118,15 @@ final class EnrollmentPoller {
         if (profile.equals(announcedProfiles.get(profile.deviceId()))) {
             return;
         }
-        Attachment attachment = context.attachments().get(profile.deviceId());
-        if (attachment != null && !attachment.profile.equals(profile)) {
+        announcedProfiles.put(profile.deviceId(), profile);
+        removeAttachment(profile.deviceId());
+        consumers.forEach(consumer -> context.thread().submitTask(() -> consumer.accept(profile)));
+    }
+
+    private void removeAttachment(String deviceId) {
+        Attachment attachment = context.attachments().get(deviceId);
+        if (attachment != null && !attachment.profile.equals(announcedProfiles.get(deviceId))) {
             attachment.removeAttachment(/* isRefused= */ false);
         }
-        announcedProfiles.put(profile.deviceId(), profile);
-        consumers.forEach(consumer -> context.thread().submitTask(() -> consumer.accept(profile)));
     }
 }

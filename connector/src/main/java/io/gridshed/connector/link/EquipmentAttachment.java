@@ -6,12 +6,16 @@ import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.api.TimeBounds;
+import io.gridshed.connector.link.DirectiveState.SendPermit;
 import io.gridshed.core.readings.RegisterSet;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.gateway.link.LinkCommands;
+import io.gridshed.gateway.link.SendFences;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.LinkCommand;
 import io.gridshed.gateway.link.proto.LinkStatus;
 import io.gridshed.gateway.link.proto.LinkSync;
+import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
@@ -20,16 +24,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Acts as the device for equipment that does not follow the device protocol. Any thread may call its public methods. */
 final class EquipmentAttachment extends Attachment implements AttachedDevice {
-    /**
-     * How long after the end of its send window a vendor may be sent a curtailment, and any equipment a shortening. It stays within
-     * {@code deliver_by}.
-     */
-    static final long SEND_TIMEOUT_MILLIS = 8000;
+    /** A commit takes about as long as a sync's read barrier. */
+    private static final int MAX_OPT_OUT_SYNC_COUNT = 5;
 
     private static final int PRESENCE_TIMEOUT_SECONDS = 60;
 
@@ -44,6 +46,15 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     private volatile @Nullable DirectiveState state;
     private volatile @Nullable Directive confirmed;
 
+    /** The curtailment that the equipment holds: the confirmed one, or else the one that an earlier attachment has confirmed. */
+    private volatile @Nullable Directive held;
+
+    private volatile long earlierContactMillis;
+    private volatile int vendorGroupSize;
+
+    /** What an earlier attachment has confirmed. A vendor keeps its state while no process runs. */
+    private SequenceNumber inheritedNumber = SequenceNumber.ZERO;
+
     /** Until the first sync's answer, a pushed state may be older than one that another process has sent. */
     private volatile boolean hasSynced;
 
@@ -55,7 +66,8 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
 
     private long effectChangeMillis = Long.MIN_VALUE;
     private @Nullable Measurement measurement;
-    private @Nullable Boolean isOptedOut;
+    private final OptOutState optOut = new OptOutState();
+    private String exclusion = "";
     private boolean isReachable = true;
 
     /** @param hasConnection false if the adapter attaches each enrolled device, so that the destination's process takes a moved one */
@@ -81,9 +93,7 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     @Override
     public Optional<Directive> findDirective() {
         DirectiveState present = readState();
-        if (present != null
-                && present.directive().isCurtailment()
-                && context.thread().getNowMillis() >= present.sendDeadlineMillis()) {
+        if (present != null && present.directive().isCurtailment() && !maySend(present)) {
             requestRefresh();
             return Optional.empty();
         }
@@ -104,8 +114,36 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
                     effectChangeMillis = context.thread().getNowMillis();
                 }
                 confirmed = directive;
+                held = directive.isCurtailment() ? directive : null;
             }
         });
+    }
+
+    @Override
+    public void withdrawConfirmation() {
+        context.thread().submitTask(() -> {
+            DirectiveState present = state;
+            if (findRunningDirective() != null && present != null) {
+                held = null;
+                publishState(present.directive().isShortening() ? present.endCurtailment() : present);
+                sendStatus(createStatus());
+            }
+        });
+    }
+
+    @Override
+    public Optional<Directive> findRunningCurtailment() {
+        return Optional.ofNullable(findRunningDirective());
+    }
+
+    @Override
+    public long getEarlierContactMillis() {
+        return earlierContactMillis;
+    }
+
+    @Override
+    public int getVendorGroupSize() {
+        return vendorGroupSize;
     }
 
     @Override
@@ -126,15 +164,27 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     }
 
     @Override
-    public void setOptedOut(boolean isNowOptedOut) {
+    public void setExclusion(String reason) {
         context.thread().submitTask(() -> {
-            if (isOptedOut == null || isOptedOut != isNowOptedOut) {
-                isOptedOut = isNowOptedOut;
-                publishState(state);
-                // Only a sync ends an opt-out that has no counter.
-                var _ = refreshDirective();
+            if (!exclusion.equals(reason)) {
+                exclusion = reason;
+                sendStatus(createStatus());
             }
         });
+    }
+
+    @Override
+    public void setOptedOut(boolean isOptedOut) {
+        // Before the first contact with the cell, the first answer raises the report's time if that is needed.
+        updateOptOut(() -> optOut.setCurrentState(
+                isOptedOut,
+                getCell().findRegionTime().map(TimeBounds::getMiddleMillis).orElse(0L)));
+    }
+
+    @Override
+    public CompletableFuture<Void> reportOptOut(boolean isOptedOut, long timeMillis) {
+        updateOptOut(() -> optOut.addReport(isOptedOut, timeMillis));
+        return context.thread().submitOperation(() -> awaitOptOutCommit(MAX_OPT_OUT_SYNC_COUNT));
     }
 
     @Override
@@ -188,9 +238,17 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     @Override
     void handleState(CurrentState current, long requestSentMillis) {
         LinkCommand command = current.getCommand();
-        applyCommand(
-                command,
-                command.hasReleaseAtMs() ? requestSentMillis : Math.max(requestSentMillis, command.getWriteByMs()));
+        if (!hasSynced) {
+            inheritState(current);
+        }
+        if (optOut.mergeCellState(current)) {
+            sendStatus(createStatus());
+        }
+        // The barrier behind a release has no send window, and started after the request.
+        long windowEndMillis = command.hasReleaseAtMs()
+                ? requestSentMillis + ControlTiming.LONG_SEND_WINDOW.toMillis()
+                : Math.max(requestSentMillis, command.getWriteByMs());
+        applyCommand(command, createPermit(requestSentMillis, windowEndMillis));
         if (!hasSynced) {
             // The equipment may hold a newer state of the destination. Only coming back here shows that no region has
             // one.
@@ -206,19 +264,17 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
             hasSynced = true;
             notifyListener();
         }
-        Directive accepted = confirmed;
-        if (current.getIsRemoved()
-                && !hasConnection
-                && accepted != null
-                && findLastDirective().equals(Optional.of(accepted))) {
-            removeAttachment(/* isRefused= */ false);
-        }
     }
 
     /** A pushed release has no read barrier, so it does not permit sending the curtailment that it shortens. */
     @Override
     void handlePush(LinkCommand command) {
-        applyCommand(command, command.hasReleaseAtMs() ? Long.MIN_VALUE : command.getWriteByMs());
+        long windowEndMillis = command.getWriteByMs();
+        applyCommand(
+                command,
+                command.hasReleaseAtMs()
+                        ? SendPermit.NONE
+                        : createPermit(windowEndMillis - ControlTiming.LONG_SEND_WINDOW.toMillis(), windowEndMillis));
         Directive accepted = confirmed;
         if (accepted != null
                 && !new SequenceNumber(command.getEpoch(), command.getIndex()).isNewerThan(accepted.sequenceNumber())) {
@@ -257,13 +313,64 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
         }
     }
 
-    private void applyCommand(LinkCommand command, long windowEndMillis) {
-        long timeoutMillis = hasConnection && !command.hasReleaseAtMs() ? MAX_TRANSIT_MILLIS : SEND_TIMEOUT_MILLIS;
+    private SendPermit createPermit(long readMillis, long windowEndMillis) {
+        return new SendPermit(
+                readMillis,
+                windowEndMillis + (hasConnection ? MAX_TRANSIT_MILLIS : SendFences.VENDOR_SEND_TIMEOUT.toMillis()));
+    }
+
+    private boolean maySend(DirectiveState present) {
+        return present.permit()
+                .isValid(context.thread().getNowMillis(), getCell().getSendFenceMillis());
+    }
+
+    private void applyCommand(LinkCommand command, SendPermit permit) {
+        vendorGroupSize = command.getVendorGroupSize();
         publishState(DirectiveState.applyState(
-                state,
-                LinkCommands.decodeCommand(command).state(),
-                windowEndMillis + timeoutMillis,
-                findRunningDirective()));
+                state, LinkCommands.decodeCommand(command).state(), permit, findRunningDirective()));
+    }
+
+    /** Continues from what earlier attachments have reported, so that a restart or a reconnect ends no ramp. */
+    private void inheritState(CurrentState current) {
+        var number = new SequenceNumber(
+                current.getCommand().getEpoch(), current.getCommand().getIndex());
+        earlierContactMillis = current.getHeardMs();
+        if (!hasConnection && current.getConfirmedIndex() > 0) {
+            inheritedNumber = new SequenceNumber(number.epoch(), current.getConfirmedIndex());
+        }
+        if (current.hasRunningCommand()) {
+            DesiredState running =
+                    LinkCommands.decodeCommand(current.getRunningCommand()).state();
+            held = DirectiveState.applyState(null, running, SendPermit.NONE, null)
+                    .directive();
+            DirectiveState pushed = state;
+            // A push of the same state was applied without the running curtailment.
+            if (pushed != null && !pushed.directive().sequenceNumber().isNewerThan(number)) {
+                state = null;
+            }
+        }
+    }
+
+    private CompletableFuture<Void> awaitOptOutCommit(int remainingSyncCount) {
+        if (!optOut.isUncommitted()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (remainingSyncCount == 0 || isEnded()) {
+            throw new CellUnavailableException(
+                    "The cell has not committed the opt-out of device_id=" + profile.deviceId());
+        }
+        return refreshDirective().thenCompose(_ -> awaitOptOutCommit(remainingSyncCount - 1));
+    }
+
+    private void updateOptOut(BooleanSupplier update) {
+        context.thread().submitTask(() -> {
+            if (update.getAsBoolean()) {
+                publishState(state);
+                sendStatus(createStatus());
+                // A node may drop a status, and a sync is repeated.
+                var _ = refreshDirective();
+            }
+        });
     }
 
     private void publishState(@Nullable DirectiveState candidate) {
@@ -271,12 +378,10 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
             return;
         }
         DirectiveState previous = state;
-        DirectiveState next =
-                isOver(candidate) || Objects.equals(isOptedOut, true) ? candidate.endCurtailment() : candidate;
+        DirectiveState next = isOver(candidate) || optOut.isOptedOut() ? candidate.endCurtailment() : candidate;
         state = next;
         boolean hasChanged = previous == null || !previous.directive().equals(next.directive());
-        if (hasSynced
-                && (hasChanged || (isListenerWaiting && context.thread().getNowMillis() < next.sendDeadlineMillis()))) {
+        if (hasSynced && (hasChanged || (isListenerWaiting && maySend(next)))) {
             notifyListener();
         }
     }
@@ -294,7 +399,9 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     private @Nullable DirectiveState readState() {
         DirectiveState present = hasSynced ? state : null;
         if (present == null) {
-            return isEnded() ? new DirectiveState(Directive.createRelease(SequenceNumber.ZERO, ""), 0, 0) : null;
+            return isEnded()
+                    ? new DirectiveState(Directive.createRelease(SequenceNumber.ZERO, ""), 0, SendPermit.NONE)
+                    : null;
         }
         return isEnded() || isOver(present) ? present.endCurtailment() : present;
     }
@@ -308,8 +415,8 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     }
 
     private @Nullable Directive findRunningDirective() {
-        Directive accepted = confirmed;
-        if (accepted == null || !accepted.isCurtailment()) {
+        Directive accepted = held;
+        if (accepted == null) {
             return null;
         }
         long upperMillis =
@@ -326,15 +433,18 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
 
     private LinkStatus.Builder createStatus() {
         Directive accepted = confirmed;
-        SequenceNumber number = accepted == null ? SequenceNumber.ZERO : accepted.sequenceNumber();
+        SequenceNumber number = accepted == null ? inheritedNumber : accepted.sequenceNumber();
+        // The cell presumes that a silent device still sheds, so an excluded one reports until its release.
+        boolean isAssigned = accepted != null
+                && accepted.isCurtailment()
+                && findLastDirective().filter(Directive::isCurtailment).isPresent();
         LinkStatus.Builder status = LinkStatus.newBuilder()
                 .setEpoch(number.epoch())
                 .setIndex(number.index())
                 .setIsCurtailing(findRunningDirective() != null)
-                .setIsUnreachable(!isReachable);
-        if (isOptedOut != null) {
-            status.setIsOptedOut(isOptedOut);
-        }
+                .setIsUnreachable(!isReachable || (!exclusion.isEmpty() && !isAssigned))
+                .setExclusion(exclusion);
+        optOut.addToStatus(status);
         long ageMillis =
                 measurement == null ? Long.MAX_VALUE : context.thread().getNowMillis() - measurement.timeMillis();
         if (measurement != null && ageMillis < 1000L * (PRESENCE_TIMEOUT_SECONDS + profile.refreshSeconds())) {

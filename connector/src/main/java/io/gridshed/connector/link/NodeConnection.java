@@ -44,6 +44,7 @@ final class NodeConnection {
     private boolean hasHeardNode;
     private boolean isServing;
     private int topologyVersion;
+    private long sendFenceNumber;
 
     NodeConnection(CellNode node, LinkTransport.Lane lane, CellClient cell, LinkContext context) {
         this.node = node;
@@ -105,6 +106,7 @@ final class NodeConnection {
             nextHeartbeatMillis = nowMillis + ConnectorHub.HEARTBEAT_INTERVAL.toMillis();
             stream.sendBatch(batch.setConnectorTimeMs(context.thread().getNowMillis())
                     .setTopologyVersion(topologyVersion)
+                    .setSendFenceNumber(sendFenceNumber)
                     .setAttachedDeviceCount(context.attachments().size())
                     .build());
         }
@@ -150,6 +152,7 @@ final class NodeConnection {
         streamNumber = number;
         heardMillis = nowMillis;
         topologyVersion = 0;
+        sendFenceNumber = 0;
         stream = context.transport()
                 .openStream(
                         node,
@@ -172,6 +175,11 @@ final class NodeConnection {
         isServing = batch.getIsServing();
         if (isServing) {
             cell.synchronizeClock(batch.getRegionTimeMs(), batch.getConnectorTimeMs());
+        }
+        if (batch.getSendFenceNumber() > sendFenceNumber) {
+            cell.startSendFence();
+            sendFenceNumber = batch.getSendFenceNumber();
+            nextHeartbeatMillis = Long.MIN_VALUE;
         }
         batch.getResponsesList().forEach(this::receiveResponse);
         if (batch.getNodesCount() > 0 && isServing) {

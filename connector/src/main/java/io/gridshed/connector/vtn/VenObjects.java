@@ -13,6 +13,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import io.gridshed.connector.vendor.Schedule;
 import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.server.openadr.Messages;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Interval;
@@ -110,7 +111,7 @@ final class VenObjects {
                 : Instant.ofEpochMilli(schedule.startMillis());
         var period = new IntervalPeriod(
                 start.toString(), Duration.between(start, end).toString(), null);
-        List<Interval> intervals = List.of(new Interval(0, null, listPayloads(schedule.action())));
+        List<Interval> intervals = List.of(new Interval(0, null, listPayloads(schedule)));
         String id = computeId(OpenAdrJson.MAPPER
                 .valueToTree(List.of(schedule.eventId(), period, intervals))
                 .toString());
@@ -129,13 +130,25 @@ final class VenObjects {
     }
 
     /** OpenADR has no payload for most actions, so each is a private type with the action's parameters as its values. */
-    private static List<ValuesMap> listPayloads(Action.Curtailment action) {
+    private static List<ValuesMap> listPayloads(Schedule schedule) {
+        Action.Curtailment action = schedule.action();
         JsonNode parameters = OpenAdrJson.MAPPER.valueToTree(action);
         var payload = new ValuesMap(
                 CaseFormat.UPPER_CAMEL.to(
                         CaseFormat.UPPER_UNDERSCORE, action.getClass().getSimpleName()),
                 ImmutableList.copyOf(parameters));
-        return List.of(new ValuesMap("SIMPLE", List.of(IntNode.valueOf(1))), payload);
+        var simple = new ValuesMap("SIMPLE", List.of(IntNode.valueOf(1)));
+        ComfortLimit limit = schedule.comfortLimit();
+        return limit.equals(ComfortLimit.APPLIANCE_DEFAULT)
+                ? List.of(simple, payload)
+                : List.of(
+                        simple,
+                        payload,
+                        new ValuesMap(
+                                "COMFORT_LIMIT",
+                                List.of(
+                                        IntNode.valueOf(limit.minimumTenths()),
+                                        IntNode.valueOf(limit.maximumTenths()))));
     }
 
     private static ObjectNode createTelemetryEvent() {

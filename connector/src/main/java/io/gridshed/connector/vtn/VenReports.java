@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.connector.api.CellUnavailableException;
+import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.server.openadr.Messages.Interval;
@@ -18,10 +20,13 @@ import io.gridshed.server.openadr.Messages.ValuesMap;
 import io.gridshed.server.openadr.Times;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,22 +38,31 @@ record VenReports(VenResources resources, int intervalMillis) {
     static final String DEMAND = "DEMAND";
     static final Map<String, String> UNITS = Map.of(USAGE, "KWH", DEMAND, "KW");
 
+    /** A value of any other {@code readingType}, such as an estimate, a peak or a forecast, is no reading. */
+    private static final Set<String> MEASURED_READING_TYPES = Set.of("DIRECT_READ", "SUMMED", "MEAN", "AVERAGE");
+
     private static final long MAX_CLOCK_ERROR_MILLIS = 10_000;
     private static final double MAX_VALUE = 1e6;
 
-    /** What one report says of one device, by time. */
+    /**
+     * What one report says of one device, by time.
+     *
+     * @param measuredTypes the payload types whose values the report does not declare as derived
+     */
     private record Values(
             VenResource resource,
+            Set<String> measuredTypes,
             NavigableMap<Long, String> states,
             NavigableMap<Long, Integer> powerWatts,
             NavigableMap<Long, Reading> readings) {}
 
     /**
-     * Returns {@code report} without its unknown resources, once its readings are durable. An invalid one changes nothing.
+     * Returns {@code report} without its unknown resources, once its readings and opt-outs are durable. An invalid one changes nothing.
      *
      * @throws CellUnavailableException if the VEN must repeat the report
      */
     Report applyReport(Report report) throws InterruptedException {
+        Set<String> measuredTypes = new HashSet<>(UNITS.keySet());
         for (PayloadDescriptor descriptor :
                 requireNonNullElse(report.payloadDescriptors(), List.<PayloadDescriptor>of())) {
             String units = UNITS.get(descriptor.payloadType());
@@ -56,6 +70,10 @@ record VenReports(VenResources resources, int intervalMillis) {
                     units == null || descriptor.units() == null || units.equalsIgnoreCase(descriptor.units()),
                     "units='%s' of payloadType=%s must be %s"
                             .formatted(descriptor.units(), descriptor.payloadType(), units));
+            String readingType = descriptor.readingType();
+            if (readingType != null && !MEASURED_READING_TYPES.contains(readingType.toUpperCase(Locale.ROOT))) {
+                measuredTypes.remove(descriptor.payloadType());
+            }
         }
         long nowMillis = resources.getRegionMillis();
         List<ReportResource> known = new ArrayList<>();
@@ -63,7 +81,7 @@ record VenReports(VenResources resources, int intervalMillis) {
         for (ReportResource reported : report.resources()) {
             resources.findResource(reported.resourceName()).ifPresent(resource -> {
                 known.add(reported);
-                parsed.add(parseResource(resource, reported, nowMillis));
+                parsed.add(parseResource(resource, reported, measuredTypes, nowMillis));
             });
         }
         try {
@@ -72,14 +90,15 @@ record VenReports(VenResources resources, int intervalMillis) {
                             .toArray(CompletableFuture<?>[]::new))
                     .get();
         } catch (ExecutionException e) {
-            throw new CellUnavailableException("The readings may not be stored: " + e.getCause());
+            throw new CellUnavailableException("The report may not be stored: " + e.getCause());
         }
         return new Report(report.eventId(), report.clientName(), report.reportName(), null, known);
     }
 
     /** An interval without its own period follows the previous one, and has the resource's duration. */
-    private Values parseResource(VenResource resource, ReportResource reported, long nowMillis) {
-        var values = new Values(resource, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    private Values parseResource(
+            VenResource resource, ReportResource reported, Set<String> measuredTypes, long nowMillis) {
+        var values = new Values(resource, measuredTypes, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
         IntervalPeriod defaults = requireNonNullElse(reported.intervalPeriod(), IntervalPeriod.EMPTY);
         long startMillis = parseStart(defaults, 0);
         for (Interval interval : reported.intervals()) {
@@ -113,7 +132,7 @@ record VenReports(VenResources resources, int intervalMillis) {
             values.states().put(startMillis, text);
         });
         long middleMillis = Math.min(nowMillis, (startMillis + endMillis) / 2);
-        findValue(interval, USAGE).map(VenReports::toBaseUnits).ifPresent(wattHours -> {
+        findMeasurement(interval, USAGE, values).map(VenReports::toBaseUnits).ifPresent(wattHours -> {
             checkInput(
                     startMillis % intervalMillis == 0
                             && endMillis - startMillis == intervalMillis
@@ -127,7 +146,8 @@ record VenReports(VenResources resources, int intervalMillis) {
                             startMillis, new Reading(startMillis, wattHours, curtailedSeconds, SequenceNumber.ZERO));
             values.powerWatts().put(middleMillis, Ints.saturatedCast(wattHours * 3_600_000L / intervalMillis));
         });
-        findValue(interval, DEMAND).ifPresent(value -> values.powerWatts().put(middleMillis, toBaseUnits(value)));
+        findMeasurement(interval, DEMAND, values)
+                .ifPresent(value -> values.powerWatts().put(middleMillis, toBaseUnits(value)));
     }
 
     private static CompletableFuture<Void> applyValues(Values values, long nowMillis) {
@@ -135,16 +155,36 @@ record VenReports(VenResources resources, int intervalMillis) {
         values.states().forEach((timeMillis, state) -> resource.recordState(state, timeMillis));
         Optional.ofNullable(values.powerWatts().lastEntry())
                 .ifPresent(power -> resource.recordPower(power.getValue(), power.getKey(), nowMillis));
-        return values.readings().isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : resource.attachment.storeReadings(
-                        List.copyOf(values.readings().values()));
+        DeviceProfile profile = resource.attachment.getProfile();
+        // Another region or connector takes the readings of a device that has left and has no meter here.
+        CompletableFuture<Void> stored =
+                values.readings().isEmpty() || (profile.hasDeparted() && profile.meteringKind() == MeteringKind.NONE)
+                        ? CompletableFuture.completedFuture(null)
+                        : resource.attachment.storeReadings(
+                                List.copyOf(values.readings().values()));
+        return values.states().descendingMap().entrySet().stream()
+                .filter(state -> !state.getValue().contains("ERROR") && !profile.hasDeparted())
+                .findFirst()
+                .map(state -> CompletableFuture.allOf(
+                        stored,
+                        resource.attachment.reportOptOut(state.getValue().endsWith("OPTED_OUT"), state.getKey())))
+                .orElse(stored);
     }
 
     private static long parseStart(IntervalPeriod period, long defaultMillis) {
         return period.start() == null
                 ? defaultMillis
                 : Instant.parse(period.start()).toEpochMilli();
+    }
+
+    /** Omits a placeholder, a faulty value or an estimate, which would be paid and would keep the true value from counting. */
+    private static Optional<JsonNode> findMeasurement(Interval interval, String type, Values values) {
+        boolean isMeasured = values.measuredTypes().contains(type)
+                && interval.payloads().stream()
+                        .filter(payload -> payload.type().equals("DATA_QUALITY"))
+                        .flatMap(payload -> payload.values().stream())
+                        .allMatch(quality -> quality.asText().equalsIgnoreCase("OK"));
+        return isMeasured ? findValue(interval, type) : Optional.empty();
     }
 
     private static Optional<JsonNode> findValue(Interval interval, String type) {

@@ -36,7 +36,7 @@ public final class VtnAdapter implements Adapter {
 
         @Override
         public void checkSettings(String connectorName, JsonNode settings) {
-            AdapterSettings.checkNoSettings(connectorName, settings);
+            var _ = AdapterSettings.parseSettings(connectorName, settings, VtnSettings.class);
         }
 
         @Override
@@ -50,7 +50,9 @@ public final class VtnAdapter implements Adapter {
             Thread.ofPlatform().name("vtn-reachability").daemon().factory());
 
     private VtnAdapter(AdapterContext context) throws IOException {
-        var resources = new VenResources(context.link());
+        var resources = new VenResources(
+                context.link(),
+                AdapterSettings.parseSettings(context.connectorName(), context.settings(), VtnSettings.class));
         var routes = new VtnRoutes(
                 new VenTokens(
                         context.connectorName(),

@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 public final class FakeCellLink implements CellLink {
     private static final long TIME_UNCERTAINTY_MILLIS = 1000;
 
+    public volatile boolean hasListedEnrollments = true;
+
     private final LongSupplier regionClock;
     private final Map<String, FakeDevice> devices = new ConcurrentHashMap<>();
     private final List<Consumer<DeviceProfile>> subscribers = new CopyOnWriteArrayList<>();
@@ -59,6 +61,11 @@ public final class FakeCellLink implements CellLink {
     }
 
     @Override
+    public boolean hasListedEnrollments() {
+        return hasListedEnrollments;
+    }
+
+    @Override
     public AttachedDevice attachDevice(DeviceProfile profile, DeviceListener listener) {
         FakeDevice device = devices.get(profile.deviceId());
         device.attachListener(listener);
@@ -74,6 +81,14 @@ public final class FakeCellLink implements CellLink {
     public Optional<TimeBounds> findRegionTime() {
         long nowMillis = getNowMillis();
         return Optional.of(new TimeBounds(nowMillis - TIME_UNCERTAINTY_MILLIS, nowMillis + TIME_UNCERTAINTY_MILLIS));
+    }
+
+    /** Counts the members of the device's group, with those that have left. */
+    int countGroupMembers(DeviceProfile profile) {
+        return (int) devices.values().stream()
+                .map(device -> device.getProfile().vendorGroup())
+                .filter(group -> !group.isEmpty() && group.equals(profile.vendorGroup()))
+                .count();
     }
 
     long getNowMillis() {

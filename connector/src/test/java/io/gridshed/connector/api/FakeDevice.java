@@ -20,12 +20,16 @@ public final class FakeDevice implements AttachedDevice {
     public volatile boolean isCurtailing;
     public volatile boolean isReachable;
     public volatile boolean isOptedOut;
+    public volatile String exclusion = "";
+    public volatile Directive heldCurtailment;
+    public volatile long earlierContactMillis;
 
     private final FakeCellLink link;
     private final DeviceProfile profile;
     private final String password;
     private volatile Directive directive = Directive.createRelease(new SequenceNumber(1, 1), "");
     private volatile DeviceListener listener;
+    private long optOutMillis;
 
     FakeDevice(FakeCellLink link, DeviceProfile profile, String password) {
         this.link = link;
@@ -69,6 +73,43 @@ public final class FakeDevice implements AttachedDevice {
     @Override
     public void confirmDirective(Directive confirmed) {
         confirmedDirectives.add(confirmed);
+        heldCurtailment = confirmed.isCurtailment() ? confirmed : null;
+    }
+
+    @Override
+    public void withdrawConfirmation() {
+        heldCurtailment = null;
+    }
+
+    @Override
+    public Optional<Directive> findRunningCurtailment() {
+        long nowMillis = link.getNowMillis();
+        return Optional.ofNullable(heldCurtailment)
+                .filter(held -> held.startMillis() <= nowMillis && nowMillis < held.endMillis());
+    }
+
+    @Override
+    public long getEarlierContactMillis() {
+        return earlierContactMillis;
+    }
+
+    @Override
+    public int getVendorGroupSize() {
+        return link.countGroupMembers(profile);
+    }
+
+    @Override
+    public void setExclusion(String reason) {
+        exclusion = reason;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> reportOptOut(boolean newIsOptedOut, long timeMillis) {
+        if (timeMillis >= optOutMillis) {
+            optOutMillis = timeMillis;
+            isOptedOut = newIsOptedOut;
+        }
+        return isOptedOut ? link.answerRequest(() -> null) : CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.gridshed.connector.cloud;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -32,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the adapter's steps in simulated time, at 10 requests per second. */
 class CloudAdapterTest {
@@ -203,9 +207,13 @@ class CloudAdapterTest {
     void continuesReadingsAfterARestartWithoutRepeatingOne() {
         enrollDevices(1, null);
         vendor.usageUntilMillis = ORIGIN_MILLIS - 300_000;
-        vendor.usage = List.of(new UsageSeries("d0", ORIGIN_MILLIS - 900_000, List.of(10, 20), List.of(0, 0)));
+        // The whole initial history is published, so that there is no gap to request.
+        vendor.usage = List.of(
+                createSeries(-24 * 3600, 285),
+                new UsageSeries("d0", ORIGIN_MILLIS - 900_000, List.of(10, 20), List.of(0, 0)));
         runFor(5);
         restartProcess();
+        vendor.usageUntilMillis = ORIGIN_MILLIS;
         vendor.usage = List.of(
                 new UsageSeries("d0", ORIGIN_MILLIS - 600_000, List.of(20, 30), List.of(0, 300)),
                 new UsageSeries("d0", ORIGIN_MILLIS + 300_000, List.of(40), List.of(0)),
@@ -216,8 +224,136 @@ class CloudAdapterTest {
                 .containsExactly(new UsageRange("d0", ORIGIN_MILLIS - 600_000));
         assertThat(devices.getFirst().readings)
                 .extracting(Reading::energyWattHours)
-                .containsExactly(10, 20, 30);
+                .hasSize(288)
+                .endsWith(10, 20, 30);
         assertThat(devices.getFirst().powerWatts).isEqualTo(360);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesIntervalsThatArePublishedAfterLaterOnes(boolean isRestarted) {
+        enrollDevices(1, null);
+        vendor.usageUntilMillis = ORIGIN_MILLIS;
+        vendor.usage = List.of(createSeries(-24 * 3600, 280), createSeries(-600, 2));
+        runFor(300);
+        if (isRestarted) {
+            restartProcess();
+        }
+
+        vendor.usageUntilMillis = ORIGIN_MILLIS + 300_000;
+        vendor.usage = List.of(createSeries(-2400, 9));
+        runFor(5);
+
+        assertThat(vendor.usageQueries.getLast().devices())
+                .containsExactly(new UsageRange("d0", ORIGIN_MILLIS - 2_400_000));
+        assertThat(devices.getFirst().readings).doesNotHaveDuplicates().hasSize(289);
+    }
+
+    @Test
+    void storesNoIntervalBeyondThePublishedTime() {
+        enrollDevices(1, null);
+        vendor.usageUntilMillis = ORIGIN_MILLIS;
+        vendor.usage = List.of(createSeries(-300, 2));
+        runFor(5);
+
+        assertThat(devices.getFirst().readings)
+                .extracting(Reading::intervalStartMillis)
+                .containsExactly(ORIGIN_MILLIS - 300_000);
+    }
+
+    @Test
+    void keepsTheOtherIntervalsOfAnAnswerWithAnOddValue() throws IOException {
+        enrollDevices(2, null);
+        vendor.usageUntilMillis = ORIGIN_MILLIS;
+        vendor.usage = HttpVendorApi.parseUsage(
+                        """
+                {"series": [{"device_id": "d0", "start_ms": %1$d, "energy_wh": [9.5, null, "x", 7], "curtailed_s": [0, 0, 0, 0.4]},
+                            {"device_id": "d1", "start_ms": "soon", "energy_wh": 1},
+                            {"device_id": "d1", "start_ms": %1$d, "energy_wh": [3], "curtailed_s": [0]}]}""".formatted(ORIGIN_MILLIS - 1_200_000).getBytes(UTF_8))
+                .series();
+        runFor(5);
+
+        assertThat(devices.getFirst().readings)
+                .extracting(Reading::energyWattHours)
+                .containsExactly(10, 7);
+        assertThat(devices.getLast().readings)
+                .extracting(Reading::energyWattHours)
+                .containsExactly(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, true", "660, false"})
+    void endsOnlyItsOwnScheduleOfADeviceThatLeftBeforeItsStart(int endSeconds, boolean isReleased) {
+        var schedule =
+                new Schedule("E1", ACTION, ComfortLimit.APPLIANCE_DEFAULT, 0, ORIGIN_MILLIS + 1000L * endSeconds);
+        vendor.putState(new DeviceState("d0", null, true, false, schedule, true));
+
+        enrollDepartedDevice(ORIGIN_MILLIS + 600_000);
+        runFor(5);
+
+        assertThat(vendor.getSchedule("d0")).isEqualTo(isReleased ? null : schedule);
+    }
+
+    @Test
+    void copiesTheUsageOfARemovedDeviceUpToItsRemoval() {
+        FakeDevice removed = enrollDepartedDevice(ORIGIN_MILLIS - 300_000);
+        vendor.usageUntilMillis = ORIGIN_MILLIS;
+        vendor.usage = List.of(createSeries(-900, 3));
+        runFor(5);
+
+        assertThat(removed.readings).hasSize(2);
+    }
+
+    @Test
+    void startsNoCurtailmentDuringACancelsRamp() {
+        enrollDevices(1, null);
+        curtailDevice(0, 900);
+        runFor(5);
+        devices.getFirst()
+                .setDirective(new Directive(
+                        new SequenceNumber(1, ++logIndex),
+                        "E1",
+                        ACTION,
+                        ComfortLimit.APPLIANCE_DEFAULT,
+                        0,
+                        ORIGIN_MILLIS + 300_000,
+                        true));
+        runFor(5);
+        assertThat(vendor.getSchedule("d0").endMillis()).isEqualTo(ORIGIN_MILLIS + 300_000);
+
+        vendor.putState(new DeviceState("d0", null, true, false, null, true));
+        runFor(5);
+
+        assertThat(vendor.getSchedule("d0")).isNull();
+    }
+
+    @Test
+    void tellsTheCellOfAGroupThatItHasReleased() {
+        enrollDevices(2, "g");
+        curtailDevice(0, 600);
+        curtailDevice(1, 600);
+        runFor(5);
+        assertThat(devices)
+                .allMatch(device -> device.findRunningCurtailment().isPresent() && device.exclusion.isEmpty());
+
+        vendor.putState(new DeviceState("unenrolled", "g", true, false, null, true));
+        runFor(5);
+
+        assertThat(devices)
+                .allMatch(
+                        device -> device.findRunningCurtailment().isEmpty() && device.exclusion.contains("1 of the 3"));
+    }
+
+    @Test
+    void excludesAGroupOfTwoDeviceTypes() {
+        enrollDevices(1, "g");
+        var heater = new DeviceProfile("heater", "north", DeviceType.WATER_HEATER, 3000, MeteringKind.NONE, 0, "g", 0);
+        devices.add(link.enrollDevice(heater, ""));
+        commands.attachDevice(heater);
+        vendor.putState(new DeviceState("heater", "g", true, false, null, true));
+        runFor(5);
+
+        assertThat(devices).allMatch(device -> device.exclusion.contains("several device types"));
     }
 
     /** A confirmation must stay true for as long as its directive is the newest. */
@@ -307,6 +443,22 @@ class CloudAdapterTest {
             vendor.putState(new DeviceState(deviceId, groupId, true, false, null, true));
         }
         runFor(40);
+    }
+
+    private FakeDevice enrollDepartedDevice(long departureMillis) {
+        var profile = new DeviceProfile(
+                "d0", "north", DeviceType.THERMOSTAT, 3000, MeteringKind.RUNTIME, 900, "", 0, false, departureMillis);
+        FakeDevice device = link.enrollDevice(profile, "");
+        commands.attachDevice(profile);
+        return device;
+    }
+
+    private static UsageSeries createSeries(int startSeconds, int intervalCount) {
+        return new UsageSeries(
+                "d0",
+                ORIGIN_MILLIS + 1000L * startSeconds,
+                Collections.nCopies(intervalCount, 5),
+                Collections.nCopies(intervalCount, 0));
     }
 
     private void curtailDevice(int deviceIndex, int leaseSeconds) {

@@ -8,6 +8,7 @@ import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.gateway.link.LinkStream;
 import io.gridshed.gateway.link.proto.CellNode;
@@ -52,6 +53,7 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
     private final ConnectorLink link = new ConnectorLink(config, "north", this, this, this, new SimpleMeterRegistry());
     private final Map<NodeAddress, Consumer<NodeBatch>> controlListeners = new HashMap<>();
     private final Map<NodeAddress, LinkSync> lastSyncs = new HashMap<>();
+    private final Map<NodeAddress, Long> confirmedFenceNumbers = new HashMap<>();
     private final Set<NodeAddress> silentNodes = new HashSet<>();
     private final AttachedDevice device = link.attachDevice(PROFILE, this);
 
@@ -137,6 +139,97 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
 
         assertThat(device.findDirective().orElseThrow().endMillis())
                 .isEqualTo(expectedEndMillis == 0 ? 0 : START_MILLIS + expectedEndMillis);
+    }
+
+    @Test
+    void continuesARampThatAnEarlierAttachmentHasBegun() {
+        LinkCommand.Builder ramp = createRelease(6, START_MILLIS + 100_000);
+        runFor(1000);
+        pushCommand(ramp);
+
+        answerSyncs(CurrentState.newBuilder().setCommand(ramp).setRunningCommand(createCurtailment(6)), 5000);
+        assertThat(device.findLastDirective().orElseThrow())
+                .returns(true, Directive::isShortening)
+                .returns(START_MILLIS + 100_000, Directive::endMillis);
+
+        device.withdrawConfirmation();
+        runFor(10);
+        assertThat(device.findLastDirective().orElseThrow().isCurtailment()).isFalse();
+    }
+
+    @Test
+    void reportsThatAnExcludedDeviceHasReturnedUntilItIsReleased() {
+        answerSyncs(createCurtailment(5), 1000);
+        device.confirmDirective(device.findLastDirective().orElseThrow());
+        device.setExclusion("its group has an unenrolled member");
+        device.withdrawConfirmation();
+        runFor(30_000);
+        assertThat(lastSyncs.get(getRankedNode(0)).getStatus())
+                .returns(false, LinkStatus::getIsCurtailing)
+                .returns(false, LinkStatus::getIsUnreachable);
+
+        answerSyncs(createRelease(6, 0), 60_000);
+
+        assertThat(lastSyncs.get(getRankedNode(0)).getStatus().getIsUnreachable())
+                .isTrue();
+    }
+
+    @Test
+    void confirmsASendFenceOnlyAfterItHasWithdrawnEarlierPermissions() {
+        answerSyncs(createRelease(4, 0), 1000);
+        syncResponse = null;
+        pushCommand(createCurtailment(5));
+        assertThat(device.findDirective()).isPresent();
+
+        controlListeners
+                .get(getRankedNode(2))
+                .accept(createBatch().setSendFenceNumber(7).build());
+        link.runOnce();
+        assertThat(confirmedFenceNumbers).containsEntry(getRankedNode(2), 7L);
+        assertThat(device.findDirective()).isEmpty();
+
+        // Another node has read this one before the change.
+        pushCommand(createCurtailment(5));
+        assertThat(device.findDirective()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,-300,true", "true,-50,false", "false,-50,true", "false,30,false"})
+    void endsAStoredOptOutOnlyWithALaterReport(boolean isTimed, int reportSeconds, boolean isExpectedOptedOut) {
+        int counter = isTimed ? OptOutReports.toTimedCounter(START_MILLIS - 100_000, true) : 0;
+        answerSyncs(
+                CurrentState.newBuilder()
+                        .setCommand(createRelease(4, 0))
+                        .setIsOptedOut(true)
+                        .setOptOutCounter(counter),
+                1000);
+
+        var _ = device.reportOptOut(false, START_MILLIS + 1000L * reportSeconds);
+        runFor(30_000);
+
+        LinkStatus status = lastSyncs.get(getRankedNode(0)).getStatus();
+        assertThat(status.hasIsOptedOut()).isTrue();
+        assertThat(status.getIsOptedOut()).isEqualTo(isExpectedOptedOut);
+        assertThat(isExpectedOptedOut || OptOutReports.isNewer(status.getOptOutCounter(), false, counter, true))
+                .isTrue();
+    }
+
+    @Test
+    void completesAnOptOutOnlyWhenTheCellHasIt() {
+        answerSyncs(createRelease(4, 0), 1000);
+        CompletableFuture<Void> ignored = device.reportOptOut(true, START_MILLIS);
+        runFor(1000);
+        assertThat(ignored).isCompletedExceptionally();
+
+        CompletableFuture<Void> committed = device.reportOptOut(true, START_MILLIS);
+        answerSyncs(
+                CurrentState.newBuilder()
+                        .setCommand(createRelease(4, 0))
+                        .setIsOptedOut(true)
+                        .setOptOutCounter(
+                                lastSyncs.get(getRankedNode(0)).getStatus().getOptOutCounter()),
+                1000);
+        assertThat(committed).isCompleted();
     }
 
     @Test
@@ -260,6 +353,7 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
             @Override
             public void sendBatch(ConnectorBatch batch) {
                 NodeBatch.Builder answer = createBatch();
+                confirmedFenceNumbers.merge(address, batch.getSendFenceNumber(), Math::max);
                 for (DeviceRequest request : batch.getRequestsList()) {
                     if (request.hasSync() && syncResponse != null) {
                         lastSyncs.put(address, request.getSync());
@@ -298,8 +392,11 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
     }
 
     private void answerSyncs(LinkCommand.Builder command, long durationMillis) {
-        syncResponse =
-                DeviceResponse.newBuilder().setCurrent(CurrentState.newBuilder().setCommand(command));
+        answerSyncs(CurrentState.newBuilder().setCommand(command), durationMillis);
+    }
+
+    private void answerSyncs(CurrentState.Builder state, long durationMillis) {
+        syncResponse = DeviceResponse.newBuilder().setCurrent(state);
         runFor(durationMillis);
     }
 

@@ -1,8 +1,10 @@
 package io.gridshed.connector.vtn;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.format.Mappers;
@@ -47,12 +49,17 @@ class VtnAdapterTest {
     private final AtomicLong nowMillis = new AtomicLong(ORIGIN_MILLIS);
     private final FakeCellLink link = new FakeCellLink(nowMillis::get);
     private final FakeDevice device = enrollDevice("d0", "");
+    private final ObjectNode settings = Mappers.JSON.createObjectNode();
+
+    @TempDir
+    private Path directory;
+
     private VtnAdapter adapter;
     private HttpClient client;
     private String token = "";
 
     @BeforeEach
-    void startAdapter(@TempDir Path directory) throws Exception {
+    void startAdapter() throws Exception {
         HeldCertificate certificate = new HeldCertificate.Builder()
                 .addSubjectAlternativeName("127.0.0.1")
                 .build();
@@ -68,7 +75,7 @@ class VtnAdapterTest {
                         "north",
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         300,
-                        Mappers.JSON.createObjectNode(),
+                        settings,
                         files,
                         link,
                         new SimpleMeterRegistry()));
@@ -174,6 +181,127 @@ class VtnAdapterTest {
     }
 
     @Test
+    void targetsNoGroupWithAMemberThatHasLeft() throws Exception {
+        FakeDevice member = enrollDevice("d1", "g");
+        curtailDevice(member, 2, 600);
+        assertThat(listCurtailments()).hasSize(1);
+
+        link.enrollDevice(createProfile("d2", "g", false, ORIGIN_MILLIS), "");
+
+        assertThat(listCurtailments()).isEmpty();
+        assertThat(sendRequest("GET", "/resources", "", 200).findValuesAsText("resourceName"))
+                .containsExactly("d0", "d1");
+        postState("d1", "RUNNING_CURTAILED", 1);
+        assertThat(member.confirmedDirectives).isEmpty();
+        await().until(() -> member.exclusion.contains("1 of the 2 members"));
+    }
+
+    @Test
+    void takesNoNormalStateBeforeAScheduledStartForARelease() throws Exception {
+        device.setDirective(createCurtailment(2, ComfortLimit.APPLIANCE_DEFAULT, ORIGIN_MILLIS + 100_000, 600));
+        listCurtailments();
+        releaseDevice(device, 3);
+        // The VEN may miss this answer.
+        listCurtailments();
+
+        nowMillis.addAndGet(200_000);
+        postState("RUNNING_NORMAL", 5);
+        postState("RUNNING_NORMAL", 159);
+        assertThat(device.confirmedDirectives).isEmpty();
+
+        postState("RUNNING_NORMAL", 160);
+        assertThat(device.confirmedDirectives).singleElement().matches(directive -> !directive.isCurtailment());
+    }
+
+    @Test
+    void takesNoNormalStateForTheReleaseOfACurtailmentThatAnEarlierProcessServed() throws Exception {
+        stopAdapter();
+        releaseDevice(device, 3);
+        startAdapter();
+        listCurtailments();
+
+        nowMillis.addAndGet(200_000);
+        postState("RUNNING_NORMAL", 200);
+
+        assertThat(device.confirmedDirectives).isEmpty();
+    }
+
+    @Test
+    void countsACurtailmentAcrossRenewalsUntilTheVenReportsItsEnd() throws Exception {
+        curtailDevice(device, 2, 600);
+        listCurtailments();
+        postState("RUNNING_CURTAILED", 1);
+        nowMillis.addAndGet(180_000);
+        curtailDevice(device, 3, 780);
+        listCurtailments();
+
+        nowMillis.addAndGet(500_000);
+        assertThat(device.findRunningCurtailment()).isPresent();
+
+        postState("RUNNING_NORMAL", 680);
+        listCurtailments();
+        assertThat(device.findRunningCurtailment()).isEmpty();
+    }
+
+    @Test
+    void keepsADeviceReachableAcrossARestartWithoutANewState() throws Exception {
+        stopAdapter();
+        device.earlierContactMillis = ORIGIN_MILLIS - 30_000;
+        startAdapter();
+
+        listCurtailments();
+
+        await().until(() -> device.isReachable);
+    }
+
+    @Test
+    void answersNothingBeforeItHasEveryDevice() throws Exception {
+        stopAdapter();
+        link.hasListedEnrollments = false;
+        startAdapter();
+
+        sendRequest("GET", "/events", "", 503);
+        sendRequest("POST", "/reports", formatReport(formatUsage("unlisted", -600, "PT5M", "1")), 503);
+    }
+
+    @Test
+    void acceptsAnOptOutOnlyOnceItIsDurable() throws Exception {
+        link.setAvailable(false);
+
+        sendRequest("POST", "/reports", formatReport(formatState("d0", "RUNNING_OPTED_OUT", 0)), 503);
+    }
+
+    @Test
+    void servesAComfortLimitOnlyToAVendorThatEnforcesIt() throws Exception {
+        FakeDevice limited = link.enrollDevice(createProfile("d1", "", true, 0), "");
+        limited.setDirective(createCurtailment(2, new ComfortLimit(0, 280), 0, 600));
+        assertThat(listCurtailments()).isEmpty();
+        await().until(() -> limited.exclusion.contains("enforces_comfort_limits"));
+
+        stopAdapter();
+        settings.put("enforces_comfort_limits", true);
+        startAdapter();
+
+        assertThat(listCurtailments().getFirst().at("/intervals/0/payloads/2"))
+                .hasToString("{\"type\":\"COMFORT_LIMIT\",\"values\":[0,280]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OK,DIRECT_READ,1", "MISSING,DIRECT_READ,0", "BAD,SUMMED,0", "ESTIMATED,SUMMED,0", "OK,FORECAST,0"})
+    void storesOnlyMeasuredUsage(String quality, String readingType, int expectedCount) throws Exception {
+        String report = """
+                {"eventID": "telemetry", "clientName": "acme",
+                 "payloadDescriptors": [{"payloadType": "USAGE", "readingType": "%s"}],
+                 "resources": [{"resourceName": "d0", "intervalPeriod": {"start": "%s", "duration": "PT5M"}, "intervals": [
+                   {"id": 0, "payloads": [{"type": "USAGE", "values": [0]}, {"type": "DATA_QUALITY", "values": ["%s"]}]}]}]}""".formatted(readingType, formatTime(-300), quality);
+
+        sendRequest("POST", "/reports", report, 201);
+
+        assertThat(device.readings).hasSize(expectedCount);
+        assertThat(device.powerWatts != null).isEqualTo(expectedCount > 0);
+    }
+
+    @Test
     void storesUsageOfItsOwnResourcesOnly() throws Exception {
         String report =
                 formatReport(formatUsage("d0", -600, "PT5M", "0.25"), formatUsage("foreign", -600, "PT5M", "0.25"));
@@ -210,20 +338,36 @@ class VtnAdapterTest {
     }
 
     private FakeDevice enrollDevice(String deviceId, String vendorGroup) {
-        return link.enrollDevice(
-                new DeviceProfile(
-                        deviceId, "north", DeviceType.THERMOSTAT, 3000, MeteringKind.RUNTIME, 900, vendorGroup, 0),
-                "");
+        return link.enrollDevice(createProfile(deviceId, vendorGroup, false, 0), "");
+    }
+
+    private static DeviceProfile createProfile(
+            String deviceId, String vendorGroup, boolean hasComfortLimit, long departureMillis) {
+        return new DeviceProfile(
+                deviceId,
+                "north",
+                DeviceType.THERMOSTAT,
+                3000,
+                MeteringKind.RUNTIME,
+                900,
+                vendorGroup,
+                0,
+                hasComfortLimit,
+                departureMillis);
     }
 
     private static void curtailDevice(FakeDevice target, long logIndex, int leaseSeconds) {
-        target.setDirective(new Directive(
+        target.setDirective(createCurtailment(logIndex, ComfortLimit.APPLIANCE_DEFAULT, 0, leaseSeconds));
+    }
+
+    private static Directive createCurtailment(long logIndex, ComfortLimit limit, long startMillis, int leaseSeconds) {
+        return new Directive(
                 new SequenceNumber(1, logIndex),
                 "E1",
                 new Action.SetpointOffset(20),
-                ComfortLimit.APPLIANCE_DEFAULT,
-                0,
-                ORIGIN_MILLIS + 1000L * leaseSeconds));
+                limit,
+                startMillis,
+                ORIGIN_MILLIS + 1000L * leaseSeconds);
     }
 
     private static void releaseDevice(FakeDevice target, long logIndex) {
@@ -237,10 +381,17 @@ class VtnAdapterTest {
     }
 
     private void postState(String state, int timeSeconds) throws Exception {
-        String resource = """
-                {"resourceName": "d0", "intervals": [{"id": 0, "intervalPeriod": {"start": "%s"},
-                  "payloads": [{"type": "OPERATING_STATE", "values": ["%s"]}]}]}""".formatted(formatTime(timeSeconds), state);
-        sendRequest("POST", "/reports", formatReport(resource), 201);
+        postState("d0", state, timeSeconds);
+    }
+
+    private void postState(String resourceName, String state, int timeSeconds) throws Exception {
+        sendRequest("POST", "/reports", formatReport(formatState(resourceName, state, timeSeconds)), 201);
+    }
+
+    private static String formatState(String resourceName, String state, int timeSeconds) {
+        return """
+                {"resourceName": "%s", "intervals": [{"id": 0, "intervalPeriod": {"start": "%s"},
+                  "payloads": [{"type": "OPERATING_STATE", "values": ["%s"]}]}]}""".formatted(resourceName, formatTime(timeSeconds), state);
     }
 
     private static String formatUsage(String resourceName, int startSeconds, String duration, String secondValue) {

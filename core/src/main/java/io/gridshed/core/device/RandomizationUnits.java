@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import io.gridshed.core.format.Bitmaps;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,8 +46,11 @@ public final class RandomizationUnits {
 
     /** Returns a new bitmap of a device and the others that have its group, owned or not. */
     public RoaringBitmap findGroupDevices(int deviceIndex) {
-        RoaringBitmap members = table.findLabelledDevices(
-                DeviceField.VENDOR_GROUP, List.of(table.getName(DeviceField.VENDOR_GROUP, deviceIndex)));
+        int connector = table.getValue(DeviceField.CONNECTOR, deviceIndex);
+        RoaringBitmap members = Bitmaps.filterBitmap(
+                table.findLabelledDevices(
+                        DeviceField.VENDOR_GROUP, List.of(table.getName(DeviceField.VENDOR_GROUP, deviceIndex))),
+                member -> table.getValue(DeviceField.CONNECTOR, member) == connector);
         members.add(deviceIndex);
         return members;
     }

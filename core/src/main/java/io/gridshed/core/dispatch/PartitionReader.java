@@ -166,6 +166,7 @@ public final class PartitionReader {
                 .setHeardMillis(observations.getLastHeardMillis(deviceIndex))
                 .setConfirmedIndex(observations.getConfirmedIndex(deviceIndex))
                 .setMeasurement(observations.getMeasurement(deviceIndex))
+                .setExclusion(observations.getExclusion(deviceIndex))
                 .build();
     }
 

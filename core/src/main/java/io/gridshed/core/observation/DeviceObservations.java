@@ -3,7 +3,9 @@ package io.gridshed.core.observation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.roaringbitmap.BitSetUtil;
@@ -44,6 +46,9 @@ public final class DeviceObservations {
 
     /** A page exists only once one of its devices has stated the age of its power. */
     private final AtomicRecords powerTimes = new AtomicRecords(1);
+
+    /** Digests omit these, since a connector repeats them to both of a device's nodes. */
+    private final Map<Integer, String> exclusions = new ConcurrentHashMap<>();
 
     private final IntPredicate isExpected;
     private final DenseSlots slots;
@@ -178,6 +183,19 @@ public final class DeviceObservations {
     public void recordPowerTime(int deviceIndex, long timeMillis) {
         int slot = slots.getSlot(deviceIndex);
         advanceField(powerTimes, slot, 0, timeMillis / 1000 * 1000, 0);
+    }
+
+    /** Returns why the device's connector would not curtail it, or the empty string. */
+    public String getExclusion(int deviceIndex) {
+        return exclusions.getOrDefault(deviceIndex, "");
+    }
+
+    public void recordExclusion(int deviceIndex, String exclusion) {
+        if (!exclusion.isEmpty()) {
+            exclusions.put(deviceIndex, exclusion);
+        } else if (!exclusions.isEmpty()) {
+            exclusions.remove(deviceIndex);
+        }
     }
 
     private long getField(int deviceIndex, int field) {

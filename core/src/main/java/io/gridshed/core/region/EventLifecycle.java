@@ -424,11 +424,14 @@ final class EventLifecycle {
                 .setRestoreWindowMillis(finishMillis - startMillis)
                 .build();
         // The duration limit stays in the shadow, for an event that takes the device during the ramp.
-        data.shadows.reissueCommands(
-                event.assignedDevices(),
-                shadow -> ramp.toBuilder()
-                        .setLimitEndMillis(shadow.getLimitEndMillis())
-                        .build());
+        data.shadows.reissueCommands(event.assignedDevices(), shadow -> {
+            Shadow.Builder next = ramp.toBuilder().setLimitEndMillis(shadow.getLimitEndMillis());
+            // A connector that restarts during the ramp needs the action to continue the curtailment.
+            return (data.version.isVersion5() || !shadow.hasActions() || shadow.getPrecoolStartMillis() != 0
+                            ? next
+                            : next.setActions(shadow.getActions()))
+                    .build();
+        });
         return tracked.withSchedule(tracked.schedule().toBuilder()
                 .setFinishMillis(Math.min(finishMillis, tracked.schedule().getFinishMillis())));
     }

@@ -2,11 +2,31 @@ package io.gridshed.core.region;
 
 /** The order of the opt-out states that one device reports. */
 public final class OptOutReports {
+    /** 2020-01-01. A timed counter lasts until 2088. */
+    private static final long TIME_ORIGIN_SECONDS = 1_577_836_800;
+
     private OptOutReports() {}
 
-    /** The higher counter wins. For a device that does not count, and so always reports 0, the later report does. */
-    static boolean isNewer(int counter, boolean isOptedOut, int committedCounter, boolean isCommittedOptedOut) {
-        return Integer.compareUnsigned(counter, committedCounter) > 0
+    /**
+     * Returns the counter of a report of equipment that does not count. It is a time with the highest bit set, which no device's own
+     * counter has. Within one second, an opt-out wins.
+     */
+    public static int toTimedCounter(long timeMillis, boolean isOptedOut) {
+        return Integer.MIN_VALUE
+                | Math.clamp(timeMillis / 1000 - TIME_ORIGIN_SECONDS + (isOptedOut ? 1 : 0), 0, Integer.MAX_VALUE);
+    }
+
+    public static boolean isTimed(int counter) {
+        return counter < 0;
+    }
+
+    /**
+     * The higher counter wins. For a device that does not count, and so always reports 0, the later report does. So it does between a
+     * timed counter and a device's own, which follow each other when the device's connector changes.
+     */
+    public static boolean isNewer(int counter, boolean isOptedOut, int committedCounter, boolean isCommittedOptedOut) {
+        return counter > committedCounter
+                || isTimed(counter) != isTimed(committedCounter)
                 || (counter == 0 && committedCounter == 0 && isOptedOut != isCommittedOptedOut);
     }
 

@@ -93,6 +93,9 @@ public interface RegionState {
     /** Returns the program with this name, or one without limits if none is defined. */
     Program getProgram(String name);
 
+    /** Returns whether the resident has opted out at the device. */
+    boolean isOptedOutLocally(int deviceIndex);
+
     /** Returns the rebound limits in watts, by feeder. */
     SortedMap<String, Long> getFeederLimits();
 

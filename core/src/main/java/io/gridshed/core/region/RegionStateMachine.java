@@ -339,6 +339,7 @@ public final class RegionStateMachine implements RegionState {
         return optedOut;
     }
 
+    @Override
     public boolean isOptedOutLocally(int deviceIndex) {
         return data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0;
     }

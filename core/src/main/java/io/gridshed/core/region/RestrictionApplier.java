@@ -48,14 +48,27 @@ final class RestrictionApplier {
 
     ControlResult applyLocalOptOuts(LocalOptOutEntry entry) {
         var optedOut = new RoaringBitmap();
+        var uncounted = new RoaringBitmap();
         for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {
             if (isNewerOptOut(entry, position) && entry.getIsOptedOut(position)) {
                 optedOut.add(entry.getDeviceIndexes(position));
+                if (entry.getCounters(position) == 0) {
+                    uncounted.add(entry.getDeviceIndexes(position));
+                }
             }
         }
         // A gateway withholds curtailments until it reads the device's counter, so the release is written first.
         RoaringBitmap released =
                 data.events.releaseFromAllEvents(optedOut, AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT, context);
+        if (!data.version.isVersion5()
+                && !data.getHeader().getIsRebuilding()
+                && !data.getHeader().getIsRestored()) {
+            // A status that has this sequence number is newer than the opt-out, which nothing else shows without a
+            // counter.
+            data.shadows.renewShadows(
+                    RoaringBitmap.andNot(uncounted, released),
+                    shadow -> context.numberAsRenewal(shadow.toBuilder()).build());
+        }
         for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {
             if (isNewerOptOut(entry, position)) {
                 int deviceIndex = entry.getDeviceIndexes(position);

@@ -134,6 +134,15 @@ public final class ShadowCursor implements DesiredStateView {
         if (shadow.getPrecoolStartMillis() != 0) {
             return Precooling.ACTION;
         }
+        return getAction();
+    }
+
+    /** Returns the action of the curtailment that a cancel's ramp ends, or null if the state is no such ramp. */
+    public Action.@Nullable Curtailment findRampedAction() {
+        return isRamp() && shadow.hasActions() ? getAction() : null;
+    }
+
+    private Action.@Nullable Curtailment getAction() {
         if (!shadow.getActions().equals(actionSettings)) {
             Arrays.fill(actions, null);
         }

@@ -2,6 +2,7 @@ package io.gridshed.gateway.link;
 
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.core.readings.RegisterStore;
@@ -19,6 +20,7 @@ import io.gridshed.server.rpc.ConnectorIdentity;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,6 +47,9 @@ public final class ConnectorHub implements Worker {
     private final Supplier<List<NodeConfig>> getNodes;
     private final List<ConnectorSession> sessions = new CopyOnWriteArrayList<>();
 
+    private final SendFences fences = new SendFences();
+
+    private long sentFenceNumber;
     private List<CellNode> cellNodes = List.of();
     private int topologyVersion;
     private @Nullable BarrierWait barrier;
@@ -99,6 +104,14 @@ public final class ConnectorHub implements Worker {
                         Math::max));
     }
 
+    /**
+     * Completes when no process of {@code connector} can send a curtailment that it has read from {@code region} before this call. Any
+     * thread may call this.
+     */
+    public CompletableFuture<Void> awaitSendFence(ConnectorConfig connector, String region) {
+        return fences.startFence(connector, region, clock.getMonotonicMillis());
+    }
+
     public boolean hasSessions() {
         return !sessions.isEmpty();
     }
@@ -107,13 +120,16 @@ public final class ConnectorHub implements Worker {
     @Override
     public boolean runOnce() {
         requests.runDeferredRequests();
+        fences.completeDueWaits(sessions, clock.getMonotonicMillis());
         if (sessions.isEmpty()) {
             hasCompletedBarrier = false;
             return false;
         }
         long nowMillis = clock.getMonotonicMillis();
         pollBarrier(nowMillis);
-        boolean isHeartbeatDue = nowMillis >= nextHeartbeatMillis;
+        long fenceNumber = fences.getLastNumber();
+        boolean isHeartbeatDue = nowMillis >= nextHeartbeatMillis || fenceNumber != sentFenceNumber;
+        sentFenceNumber = fenceNumber;
         if (isHeartbeatDue) {
             nextHeartbeatMillis = nowMillis + HEARTBEAT_INTERVAL.toMillis();
             cellNodes = listCellNodes(getNodes.get());
@@ -129,6 +145,7 @@ public final class ConnectorHub implements Worker {
                 .setIsServing(hasCompletedBarrier && control.isClockValid())
                 .setRegionTimeMs(control.getRegionTimeMillis())
                 .setTopologyVersion(topologyVersion)
+                .setSendFenceNumber(fenceNumber)
                 .build();
         for (ConnectorSession session : List.copyOf(sessions)) {
             if (!session.isLive(STREAM_TIMEOUT)) {

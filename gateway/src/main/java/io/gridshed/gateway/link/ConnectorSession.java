@@ -51,6 +51,7 @@ public final class ConnectorSession implements DeviceLink {
     private volatile long receivedNanos;
     private volatile int topologyVersion;
     private volatile int attachedDeviceCount;
+    private volatile long sendFenceNumber;
     private volatile boolean isClosed;
 
     ConnectorSession(
@@ -79,6 +80,7 @@ public final class ConnectorSession implements DeviceLink {
         receivedNanos = nowNanos;
         topologyVersion = batch.getTopologyVersion();
         attachedDeviceCount = batch.getAttachedDeviceCount();
+        sendFenceNumber = batch.getSendFenceNumber();
         batch.getRequestsList().forEach(request -> requests.handleRequest(this, request));
     }
 
@@ -115,6 +117,10 @@ public final class ConnectorSession implements DeviceLink {
         return topologyVersion;
     }
 
+    long getSendFenceNumber() {
+        return sendFenceNumber;
+    }
+
     int getAttachedDeviceCount() {
         return attachedDeviceCount;
     }
@@ -132,6 +138,7 @@ public final class ConnectorSession implements DeviceLink {
     LinkCommand.Builder encodeCommand(int deviceIndex, Command command, long writeDeadlineNanos) {
         return LinkCommands.encodeCommand(command)
                 .setWriteByMs(requireNonNull(clockSample).computeLowerBoundMillis(writeDeadlineNanos))
+                .setVendorGroupSize(requests.getEquipment().getGroupSize(deviceIndex))
                 .setKeyGeneration(registry.getKeyGeneration(deviceIndex));
     }
 

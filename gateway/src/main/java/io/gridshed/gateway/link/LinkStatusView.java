@@ -33,7 +33,7 @@ record LinkStatusView(LinkStatus status) implements StatusView {
 
     @Override
     public int optOutCounter() {
-        return Math.max(0, status.getOptOutCounter());
+        return status.getOptOutCounter();
     }
 
     @Override

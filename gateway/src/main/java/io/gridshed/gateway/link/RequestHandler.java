@@ -7,8 +7,6 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.LinkFailure;
-import io.gridshed.gateway.link.proto.LinkProfile;
-import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.DeviceAuthenticator;
@@ -24,8 +22,6 @@ import org.jctools.queues.MpscChunkedArrayQueue;
 /** Authorizes the requests of connectors, and answers those that need no shard. Thread-safe. */
 final class RequestHandler {
     private static final int MAX_DEFERRED_COUNT = 1 << 16;
-    private static final int MAX_PAGE_SIZE = 2000;
-    private static final int MAX_SCANNED_DEVICE_COUNT = 1 << 15;
 
     /** Bounds how long password checks delay the pushes that the same thread sends. */
     private static final int MAX_DEFERRED_COUNT_PER_RUN = 512;
@@ -39,6 +35,8 @@ final class RequestHandler {
     private final DeviceAuthenticator authenticator;
     private final ShardRequests shardRequests;
     private final RegisterStore registers;
+    private final DeviceListing listing;
+    private final EquipmentStates equipment;
 
     private final Queue<DeferredRequest> deferredRequests = new MpscChunkedArrayQueue<>(1024, MAX_DEFERRED_COUNT);
 
@@ -48,8 +46,14 @@ final class RequestHandler {
         barriers = core.getBarriers();
         counters = core.getCounters();
         authenticator = new DeviceAuthenticator(state, deviceSecrets);
-        shardRequests = new ShardRequests(core);
+        listing = new DeviceListing(registry, core.getControl());
+        equipment = new EquipmentStates(state, core.getObservations());
+        shardRequests = new ShardRequests(core, equipment);
         this.registers = registers;
+    }
+
+    EquipmentStates getEquipment() {
+        return equipment;
     }
 
     static DeviceResponse.Builder createResponse(DeviceRequest request) {
@@ -86,8 +90,9 @@ final class RequestHandler {
     private void answerRequest(ConnectorSession session, DeviceRequest request) {
         int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
         if (request.hasListDevicesPosition()) {
-            session.queueResponse(
-                    createResponse(request).setPage(listDevices(session, request.getListDevicesPosition())));
+            session.queueResponse(createResponse(request)
+                    .setPage(listing.listDevices(
+                            session.getIdentity().connectorName(), request.getListDevicesPosition())));
         } else if (request.hasLoginPassword()) {
             answerLogin(session, request);
         } else if (!isAuthorized(session, request, deviceIndex)) {
@@ -112,7 +117,7 @@ final class RequestHandler {
         DeviceIdentity device = authenticator.authenticateDevice(request.getDeviceId(), password);
         if (device != null && session.coversDevice(device.deviceIndex())) {
             session.queueResponse(createResponse(request)
-                    .setProfile(createProfile(device.deviceIndex()).setKeyGeneration(device.keyGeneration())));
+                    .setProfile(listing.createProfile(device.deviceIndex()).setKeyGeneration(device.keyGeneration())));
         } else if (device == null && authenticator.mayBecomeValid(request.getDeviceId(), password)) {
             sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
         } else {
@@ -135,30 +140,6 @@ final class RequestHandler {
                 sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
             }
         });
-    }
-
-    private ProfilePage.Builder listDevices(ConnectorSession session, int position) {
-        int deviceCount = registry.getDeviceCount();
-        int deviceIndex = Math.clamp(position, 0, deviceCount);
-        int endIndex = Math.min(deviceCount, deviceIndex + MAX_SCANNED_DEVICE_COUNT);
-        ProfilePage.Builder page = ProfilePage.newBuilder();
-        for (; deviceIndex < endIndex && page.getProfilesCount() < MAX_PAGE_SIZE; deviceIndex++) {
-            if (session.coversDevice(deviceIndex) && registry.isOwned(deviceIndex)) {
-                page.addProfiles(createProfile(deviceIndex));
-            }
-        }
-        return page.setNextPosition(deviceIndex).setIsLast(deviceIndex == deviceCount);
-    }
-
-    private LinkProfile.Builder createProfile(int deviceIndex) {
-        return LinkProfile.newBuilder()
-                .setDeviceId(registry.getDeviceId(deviceIndex))
-                .setDeviceType(registry.getDeviceType(deviceIndex).getExternalName())
-                .setRatedW(registry.getRatedWatts(deviceIndex))
-                .setMetering(registry.getMeteringKind(deviceIndex).getExternalName())
-                .setRefreshS(registry.getRefreshSeconds(deviceIndex))
-                .setVendorGroup(registry.getVendorGroup(deviceIndex))
-                .setKeyGeneration(registry.getKeyGeneration(deviceIndex));
     }
 
     private boolean isAuthorized(ConnectorSession session, DeviceRequest request, int deviceIndex) {

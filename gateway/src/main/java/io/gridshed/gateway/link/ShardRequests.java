@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
@@ -34,11 +35,13 @@ final class ShardRequests {
     private final DeviceRegistry registry;
     private final GatewayClock clock;
     private final GatewayCounters counters;
+    private final EquipmentStates equipment;
 
     /** By shard and device index: when the connection that the device's link serves was opened. Only that shard's thread uses its map. */
     private final Map<GatewayShard, Int2LongMap> connectMillisByShard;
 
-    ShardRequests(GatewayCore core) {
+    ShardRequests(GatewayCore core, EquipmentStates equipment) {
+        this.equipment = equipment;
         shards = core.getShards();
         backlogWorkers = core.getBacklogWorkers();
         registry = core.getRegistry();
@@ -50,6 +53,7 @@ final class ShardRequests {
     void submitRequest(ConnectorSession session, DeviceRequest request, int deviceIndex) {
         GatewayShard shard = shards.getOwner(deviceIndex);
         if (request.hasSync()) {
+            equipment.recordExclusion(deviceIndex, request.getSync().getStatus());
             long connectMillis = clock.getMonotonicMillis() - request.getSync().getConnectionAgeMs();
             shard.selectRequestQueue(deviceIndex, request.getSync().getIsUrgent())
                     .submitTask(() -> handleSync(shard, session, request, deviceIndex, connectMillis));
@@ -103,15 +107,24 @@ final class ShardRequests {
             return response.setFailure(LinkFailure.LINK_FAILURE_UNAVAILABLE);
         }
         return switch (reply) {
-            case SyncReply.Current current ->
-                response.setCurrent(CurrentState.newBuilder()
+            case SyncReply.Current current -> {
+                CurrentState.Builder answer = CurrentState.newBuilder()
                         .setCommand(session.encodeCommand(deviceIndex, current.command(), writeDeadlineNanos))
                         .setRegionTimeMs(current.regionTimeMillis())
                         .setCreditReadingCount(current.uploadCredit().readingCount())
                         .setCreditDelayMs(current.uploadCredit().delayMillis())
                         .setDestinationRegion(registry.getDestinationRegion(deviceIndex))
                         .setIsRemoved(!registry.isOwned(deviceIndex)
-                                && registry.getDestinationRegion(deviceIndex).isEmpty()));
+                                && registry.getDestinationRegion(deviceIndex).isEmpty());
+                if (registry.getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE) {
+                    equipment.describeEquipment(
+                            deviceIndex,
+                            request.getSync().getStatus(),
+                            current.command().state(),
+                            answer);
+                }
+                yield response.setCurrent(answer);
+            }
             case SyncReply.KeepaliveAck _ -> response.setKeepalive(true);
             case SyncReply.Redirect _ -> response.setRedirectRegion(registry.getDestinationRegion(deviceIndex));
             case SyncReply.Unavailable _ -> response.setFailure(LinkFailure.LINK_FAILURE_UNAVAILABLE);

@@ -22,7 +22,8 @@ final class DeferredStatuses {
             boolean isOptedOut,
             int optOutCounter,
             int powerWatts,
-            int powerAgeMillis)
+            int powerAgeMillis,
+            boolean isReachable)
             implements StatusView {}
 
     private final BarrierScheduler barriers;
@@ -51,7 +52,8 @@ final class DeferredStatuses {
                             status.isOptedOut(),
                             status.optOutCounter(),
                             status.powerWatts(),
-                            status.powerAgeMillis()));
+                            status.powerAgeMillis(),
+                            status.isReachable()));
         }
     }
 

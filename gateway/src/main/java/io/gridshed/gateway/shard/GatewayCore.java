@@ -3,6 +3,7 @@ package io.gridshed.gateway.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.ShadowTable;
@@ -26,6 +27,7 @@ public final class GatewayCore {
     private final GatewayCounters counters = new GatewayCounters();
     private final List<Consumer<WakeReason>> wakeListeners = new CopyOnWriteArrayList<>();
     private final ControlReplica control;
+    private final DeviceObservations observations;
 
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
@@ -36,6 +38,7 @@ public final class GatewayCore {
     private GatewayCore(GatewaySettings settings, int processorCount, GatewayDependencies dependencies) {
         this.settings = settings;
         control = dependencies.control();
+        observations = dependencies.digests().getObservations();
         registry = control.getState().getRegistry();
         clock = new GatewayClock(dependencies.timeSource(), dependencies.control());
         barriers = new BarrierScheduler(
@@ -107,6 +110,10 @@ public final class GatewayCore {
 
     public ControlReplica getControl() {
         return control;
+    }
+
+    public DeviceObservations getObservations() {
+        return observations;
     }
 
     public GatewayClock getClock() {

@@ -217,7 +217,7 @@ public final class GatewayShard implements Worker {
         } else {
             sessions.recordContact(slot, nowMillis);
         }
-        recordStatus(deviceIndex, keyGeneration, request.status());
+        recorder.recordStatus(deviceIndex, keyGeneration, request.status());
         ChunkView readings = request.readings();
         int storedCount = readings == null
                 ? 0
@@ -248,7 +248,7 @@ public final class GatewayShard implements Worker {
         optOuts.recordOptOutState(deviceIndex, keyGeneration, status, /* isLatestSync= */ false);
         if (confirmationRateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             counters.incrementCount(GatewayCounter.CONFIRMATIONS);
-            recordStatus(deviceIndex, keyGeneration, status);
+            recorder.recordStatus(deviceIndex, keyGeneration, status);
         }
     }
 
@@ -259,12 +259,6 @@ public final class GatewayShard implements Worker {
             uploads.addUpload(deviceIndex, keyGeneration, chunk, responder, nowMillis);
         } else {
             responder.skipReply();
-        }
-    }
-
-    private void recordStatus(int deviceIndex, int keyGeneration, StatusView status) {
-        if (status.isReachable()) {
-            recorder.recordStatus(deviceIndex, keyGeneration, status);
         }
     }
 

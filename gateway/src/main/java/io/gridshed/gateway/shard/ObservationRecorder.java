@@ -83,6 +83,11 @@ final class ObservationRecorder {
     private void writeObservations(int deviceIndex, StatusView status, long heardMillis) {
         long appliedIndex = getLocalIndex(deviceIndex, status);
         recordConfirmation(deviceIndex, appliedIndex);
+        heardDevices.add(deviceIndex);
+        // Equipment that would not take a curtailment can still have confirmed its release.
+        if (!status.isReachable()) {
+            return;
+        }
         observations.recordContact(deviceIndex, heardMillis);
         if (status.powerAgeMillis() > 0) {
             observations.recordPowerTime(deviceIndex, heardMillis - status.powerAgeMillis());
@@ -95,7 +100,6 @@ final class ObservationRecorder {
                             heardMillis, status.hasPower() ? status.powerWatts() : 0, status.isCurtailing()),
                     appliedIndex);
         }
-        heardDevices.add(deviceIndex);
     }
 
     void publishDigestIfDue(long nowMillis) {

@@ -1,5 +1,7 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.region.RegionState;
 import io.gridshed.protocol.message.StatusView;
 
 /** Withholds curtailments from the devices of one shard that report an opt-out, and submits it to the control log. */
@@ -21,9 +23,9 @@ final class OptOutRecorder {
         if (!status.isOptOutKnown()) {
             return;
         }
-        if (status.optOutCounter() > 0 || status.isOptedOut()) {
+        if (status.optOutCounter() != 0 || status.isOptedOut()) {
             sessions.recordOptOutState(slots.getSlot(deviceIndex), keyGeneration, status);
-        } else if (isLatestSync) {
+        } else if (isLatestSync && !mayPrecedeOptOut(deviceIndex, status)) {
             sessions.clearUncountedOptOut(slots.getSlot(deviceIndex));
         } else {
             return;
@@ -32,5 +34,13 @@ final class OptOutRecorder {
         if (barriers.hasCaughtUp()) {
             control.submitLocalOptOut(deviceIndex, keyGeneration, status.optOutCounter(), status.isOptedOut());
         }
+    }
+
+    /** An opt-out without a counter gives the device a new sequence number. A connector reports that only if the equipment has it. */
+    private boolean mayPrecedeOptOut(int deviceIndex, StatusView status) {
+        RegionState state = control.getState();
+        return state.isOptedOutLocally(deviceIndex)
+                && state.getRegistry().getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
+                && status.isBehind(state.getShadows().getDesiredState(deviceIndex));
     }
 }

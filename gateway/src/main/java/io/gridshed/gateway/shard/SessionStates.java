@@ -1,9 +1,10 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncRequestView;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +20,15 @@ final class SessionStates {
 
     private int sessionCount;
 
-    /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
-    private final int optOutField;
+    private record OptOutReport(int keyGeneration, int counter, boolean isOptedOut) {}
 
-    /** By slot: the key generation of its opt-out report. Most devices keep generation 0 and have no entry. */
-    private final Int2IntOpenHashMap reportGenerations = new Int2IntOpenHashMap();
+    /** By slot: the newest report. A device that has never opted out has no entry. */
+    private final Int2ObjectOpenHashMap<OptOutReport> optOutReports = new Int2ObjectOpenHashMap<>();
 
     SessionStates(DeviceRegistry registry, SlotRecords records) {
         this.records = records;
         contactSecondsField = records.addIntField();
         syncField = records.addIntField();
-        optOutField = records.addIntField();
         this.registry = registry;
     }
 
@@ -53,31 +52,30 @@ final class SessionStates {
     }
 
     void recordOptOutState(int slot, int keyGeneration, StatusView status) {
-        int comparison = Integer.compareUnsigned(keyGeneration, reportGenerations.get(slot));
-        if (comparison < 0) {
-            return;
-        }
-        if (comparison > 0) {
-            reportGenerations.put(slot, keyGeneration);
-            records.setInt(slot, optOutField, 0);
-        }
-        int report = status.optOutCounter() << 1 | (status.isOptedOut() ? 1 : 0);
-        if (Integer.compareUnsigned(report, records.getInt(slot, optOutField)) > 0) {
-            records.setInt(slot, optOutField, report);
+        OptOutReport known = optOutReports.get(slot);
+        if (known == null
+                || Integer.compareUnsigned(keyGeneration, known.keyGeneration()) > 0
+                || (keyGeneration == known.keyGeneration()
+                        && OptOutReports.isNewer(
+                                status.optOutCounter(), status.isOptedOut(), known.counter(), known.isOptedOut()))) {
+            optOutReports.put(slot, new OptOutReport(keyGeneration, status.optOutCounter(), status.isOptedOut()));
         }
     }
 
     void clearUncountedOptOut(int slot) {
-        if (records.getInt(slot, optOutField) == 1) {
-            records.setInt(slot, optOutField, 0);
+        OptOutReport known = optOutReports.get(slot);
+        if (known != null && known.counter() <= 0) {
+            optOutReports.remove(slot);
         }
     }
 
     /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
     boolean isOptedOut(int slot, int deviceIndex) {
-        return (records.getInt(slot, optOutField) & 1) != 0
-                && records.getInt(slot, optOutField) >>> 1 >= registry.getOptOutCounter(deviceIndex)
-                && reportGenerations.get(slot) == registry.getKeyGeneration(deviceIndex);
+        OptOutReport known = optOutReports.get(slot);
+        return known != null
+                && known.isOptedOut()
+                && Integer.compareUnsigned(known.counter(), registry.getOptOutCounter(deviceIndex)) >= 0
+                && known.keyGeneration() == registry.getKeyGeneration(deviceIndex);
     }
 
     /** Returns the link of the device's last sync, or null if it has none. */

@@ -67,6 +67,7 @@ public final class ControlLog implements ControlPlane {
     private final RegionObservations observations;
     private final TimeSource timeSource;
     private final EffectTracker effects;
+    private volatile Supplier<CompletableFuture<Void>> sendFence = () -> CompletableFuture.completedFuture(null);
     private final SendWindowAdjuster sendWindow;
     private final SequenceGate sequenceGate;
     private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
@@ -175,7 +176,7 @@ public final class ControlLog implements ControlPlane {
         CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setEventSpec(spec));
         return commit.thenCompose(_ -> spec.getIsCancelled()
                         || supersedesCommands(spec.toBuilder().clearFence().build())
-                ? awaitEffect(commit, RoaringBitmap::new)
+                ? awaitCommandChange(commit)
                 : commit);
     }
 
@@ -209,6 +210,9 @@ public final class ControlLog implements ControlPlane {
     public CompletableFuture<ControlResult> applyLocalAction(LocalAction action) {
         CompletableFuture<ControlResult> commit = largeRequests.submitRequest(
                 action.getSerializedSize(), () -> appendEntry(entry -> entry.setLocalAction(action)));
+        if (action.hasCancel()) {
+            return awaitCommandChange(commit);
+        }
         return action.hasNarrowRestrictionId()
                 ? commit
                 : awaitEffect(commit, () -> findRestrictedDevices(action.getAddRestriction()));
@@ -312,6 +316,17 @@ public final class ControlLog implements ControlPlane {
     /** Fetches the confirmations that acknowledgements await. It blocks. */
     void fetchConfirmations() {
         effects.fetchConfirmations();
+    }
+
+    /** @param newSendFence starts a wait for the connectors that may still send a replaced curtailment */
+    public void setSendFence(Supplier<CompletableFuture<Void>> newSendFence) {
+        sendFence = newSendFence;
+    }
+
+    /** Completes when neither a node nor a connector can send a curtailment that the entry has replaced. */
+    private CompletableFuture<ControlResult> awaitCommandChange(CompletableFuture<ControlResult> commit) {
+        return awaitEffect(commit, RoaringBitmap::new)
+                .thenCombine(commit.thenCompose(_ -> sendFence.get()), (result, _) -> result);
     }
 
     private CompletableFuture<ControlResult> awaitEffect(

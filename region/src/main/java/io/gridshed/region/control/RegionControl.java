@@ -109,6 +109,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         return routes;
     }
 
+    /** See {@link ControlLog#setSendFence}. */
+    public void setSendFence(Supplier<CompletableFuture<Void>> sendFence) {
+        control.setSendFence(sendFence);
+    }
+
     /** Returns the log, for its status and membership. */
     public ReplicatedLog getLog() {
         return log;

@@ -5,6 +5,8 @@ import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The intervals that a vendor's cloud has of one device. A query from a later time acknowledges the earlier ones. */
 final class CloudMeter {
@@ -63,7 +65,11 @@ final class CloudMeter {
         var curtailed = IntArrayList.wrap(new int[history.length]);
         energy.addAll(wattHours.subList(Math.max(0, start), Math.max(0, end)));
         curtailed.addAll(curtailedSeconds.subList(Math.max(0, start), Math.max(0, end)));
-        return new UsageSeries(deviceId, grid.toStartMillis(start), energy, curtailed);
+        return new UsageSeries(
+                deviceId,
+                grid.toStartMillis(start),
+                new ArrayList<@Nullable Integer>(energy),
+                new ArrayList<@Nullable Integer>(curtailed));
     }
 
     private void acknowledgeIntervals(int end) {

@@ -1,0 +1,32 @@
+package io.gridshed.region.control;
+
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.gateway.link.ConnectorHub;
+import io.gridshed.server.node.NodeContext;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Holds the acknowledgement of a cancel or an amend while a connector can still send equipment the curtailment that it replaced. */
+public record ConnectorFence(NodeContext context, RegionState state, ConnectorHub hub) {
+    /** Call it once this node has applied the change. */
+    public CompletableFuture<Void> startFence() {
+        List<ConnectorConfig> connectors = context.config().connectors().stream()
+                .filter(connector -> connector.getExpiryEnforcer() != ExpiryEnforcer.DEVICE)
+                .toList();
+        Set<String> names = connectors.isEmpty()
+                ? Set.of()
+                : state.findUnconfirmedDevices().stream()
+                        .filter(deviceIndex ->
+                                state.getRegistry().getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE)
+                        .mapToObj(state.getRegistry()::getConnector)
+                        .collect(Collectors.toSet());
+        return CompletableFuture.allOf(connectors.stream()
+                .filter(connector -> names.contains(connector.name()))
+                .map(connector -> hub.awaitSendFence(connector, context.node().site()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+}
