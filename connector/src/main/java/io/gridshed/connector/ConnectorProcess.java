@@ -28,10 +28,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** One running process of a connector: its link, its adapter and its status port. */
 public final class ConnectorProcess implements Closeable {
+    private static final Duration CONFIG_INTERVAL = Duration.ofSeconds(2);
+
     /** The longest time for which a message waits for its batch. */
     private static final Duration LINK_INTERVAL = Duration.ofMillis(4);
 
@@ -61,7 +64,7 @@ public final class ConnectorProcess implements Closeable {
     public static ConnectorProcess startProcess(ClusterDirectory directory, String processId) throws IOException {
         var process = new ConnectorProcess();
         try {
-            process.startParts(directory.readConfig(), directory.getSecrets(), processId);
+            process.startParts(directory, processId);
             return process;
         } catch (IOException | RuntimeException e) {
             process.close();
@@ -78,7 +81,9 @@ public final class ConnectorProcess implements Closeable {
         closer.close();
     }
 
-    private void startParts(ClusterConfig config, ClusterSecrets secrets, String processId) throws IOException {
+    private void startParts(ClusterDirectory directory, String processId) throws IOException {
+        ClusterConfig config = directory.readConfig();
+        ClusterSecrets secrets = directory.getSecrets();
         ConnectorConfig connector = ConnectorConfig.getByProcess(config.connectors(), processId);
         checkSettings(connector);
         ConnectorProcessConfig process = connector.findProcess(processId).orElseThrow();
@@ -122,6 +127,16 @@ public final class ConnectorProcess implements Closeable {
         var tasks = new TaskRunner(NodeRuntime.SYSTEM, metrics);
         closer.register(tasks::closeAndWait);
         tasks.repeatTask("connector-link", LINK_INTERVAL, link::runOnce);
+        var configuredNodes = new AtomicReference<>(config.nodes());
+        tasks.repeatTask("connector-nodes", CONFIG_INTERVAL, () -> {
+            // Otherwise a node names the others.
+            if (link.getServingNodeCount() == 0) {
+                ClusterConfig present = directory.readConfig();
+                if (!configuredNodes.getAndSet(present.nodes()).equals(present.nodes())) {
+                    link.replaceNodes(present);
+                }
+            }
+        });
         closer.register(StatusServer.startServer(process, files, link, metrics));
     }
 

@@ -87,6 +87,7 @@ public final class RegionNode {
                             .withArchive(
                                     context, new ArchivedLog.Rules(GatedReadings::isGatedEntry, control.getLog())));
             closer.register(readings::close);
+            control.addDependentLog(readings.getLog());
             // Only this log's leader computes the results that the center requests.
             readings.getLog()
                     .addLeaderHealthCheck(

@@ -83,6 +83,14 @@ public final class ConnectorLink implements CellLink {
         return homeCell.getServingNodeCount();
     }
 
+    /** Takes the nodes of a newer configuration, as after a restore on other hosts. Any thread may call this. */
+    public void replaceNodes(ClusterConfig config) {
+        context.thread()
+                .submitTask(() -> context.cells().values().stream()
+                        .filter(cell -> cell.getServingNodeCount() == 0)
+                        .forEach(cell -> cell.handleTopology(ConnectorHub.listCellNodes(config.nodes()))));
+    }
+
     /** Returns what serves an MQTT port over this link. */
     public MqttBackend createMqttBackend(Function<String, NodeList> getNodeList) {
         return new RelayBackend(this, homeCell, context, getNodeList);

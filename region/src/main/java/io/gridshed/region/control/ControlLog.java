@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jctools.queues.MpscArrayQueue;
@@ -62,6 +63,7 @@ public final class ControlLog implements ControlPlane {
 
     private final LargeRequestGate largeRequests = new LargeRequestGate();
     private final ReplicatedLog log;
+    private final List<ReplicatedLog> dependentLogs = new CopyOnWriteArrayList<>();
     private final RegionStateMachine state;
     private final RegionClock clock;
     private final RegionObservations observations;
@@ -403,15 +405,32 @@ public final class ControlLog implements ControlPlane {
         });
     }
 
-    boolean conflictsWithArchive() {
-        return log.conflictsWithArchive();
+    @Override
+    public boolean conflictsWithArchive() {
+        return log.conflictsWithArchive() || dependentLogs.stream().anyMatch(ReplicatedLog::conflictsWithArchive);
     }
 
-    /** Returns {@code result}, once its transfer records are archived. A restored cell must not own what another has adopted. */
-    ControlResult awaitArchivedTransfers(ControlResult result) {
-        if (result.getTransferRecordsCount() > 0) {
+    /** Makes a conflict of the cell's other log count as one of the cell. */
+    void addDependentLog(ReplicatedLog dependentLog) {
+        dependentLogs.add(dependentLog);
+    }
+
+    /**
+     * Returns {@code result} once the archive has what a rebuild could not send again. A restored cell must neither own what
+     * another has adopted, nor lack the usage of what it has adopted.
+     */
+    ControlResult awaitArchivedChange(RegistryChange change, ControlResult result) {
+        if (result.getTransferRecordsCount() > 0 || isSentOnlyOnce(change)) {
             log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
         }
         return result;
+    }
+
+    private static boolean isSentOnlyOnce(RegistryChange change) {
+        return change.hasAdoptDevices()
+                || change.hasPutTemperatures()
+                || change.getPutFeederLimits().getMaxReboundWattsMap().values().stream()
+                        .anyMatch(watts -> watts <= 0)
+                || change.getBatch().getChangesList().stream().anyMatch(ControlLog::isSentOnlyOnce);
     }
 }

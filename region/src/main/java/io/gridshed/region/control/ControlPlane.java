@@ -13,6 +13,11 @@ public interface ControlPlane extends ControlReplica {
     /** Returns whether this node believes that it leads. This is a hint for scheduling, never a fence. */
     boolean isLeader();
 
+    /** Returns whether the archive proves that the cell has lost entries, such as exemptions, or was replaced. */
+    default boolean conflictsWithArchive() {
+        return false;
+    }
+
     /**
      * Commits a round, and completes once {@link #getState} shows it. A stale round completes with a rejection. After a
      * failure the outcome is unknown; it is safe to plan the same round number again.

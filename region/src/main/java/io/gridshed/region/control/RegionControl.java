@@ -164,6 +164,16 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     }
 
     @Override
+    public boolean conflictsWithArchive() {
+        return control.conflictsWithArchive();
+    }
+
+    /** See {@link ControlLog#addDependentLog}. */
+    public void addDependentLog(ReplicatedLog dependentLog) {
+        control.addDependentLog(dependentLog);
+    }
+
+    @Override
     public CompletableFuture<Void> startReadBarrier() {
         // Without a barrier the gateway answers no device, and the verifier publishes nothing.
         return control.startReadBarrier().thenRun(() -> {

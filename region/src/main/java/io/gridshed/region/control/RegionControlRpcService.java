@@ -142,8 +142,10 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         sendResponse(
                 observer,
-                () -> control.awaitArchivedTransfers(control.closeOwnership(
-                        change, control.applyRegistryChange(change).join(), readingIntervalSeconds)));
+                () -> control.awaitArchivedChange(
+                        change,
+                        control.closeOwnership(
+                                change, control.applyRegistryChange(change).join(), readingIntervalSeconds)));
     }
 
     @Override

@@ -202,7 +202,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private boolean canDispatch() {
         return control.isLeader()
                 && control.isClockValid()
-                && control.getState().isDispatchEnabled();
+                && control.getState().isDispatchEnabled()
+                && !control.conflictsWithArchive();
     }
 
     private void runRoundIfDue(String eventId) throws InterruptedException {

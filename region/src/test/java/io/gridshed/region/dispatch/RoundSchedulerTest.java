@@ -128,6 +128,19 @@ class RoundSchedulerTest {
     }
 
     @Test
+    void cellOnOldDisksSelectsNoDevice() {
+        control.conflictsWithArchive = true;
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        awaitSchedulerPasses();
+
+        assertThat(getEvent().rounds()).isEmpty();
+        control.conflictsWithArchive = false;
+        awaitRound(1);
+    }
+
+    @Test
     void followerQuotesButAppendsOnlyOnceItLeads() {
         control.isLeader = false;
         recordReports(DEVICE_COUNT);
@@ -343,6 +356,12 @@ class RoundSchedulerTest {
         volatile long nowMillis = START_MILLIS;
         volatile boolean isReplacingTables;
         volatile RoundEntry lastRound;
+        volatile boolean conflictsWithArchive;
+
+        @Override
+        public boolean conflictsWithArchive() {
+            return conflictsWithArchive;
+        }
 
         @Override
         public long getRegionTimeMillis() {
