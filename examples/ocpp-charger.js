@@ -139,6 +139,8 @@ client.handle("ClearChargingProfile", () => {
   profile = null;
   return { status };
 });
+// This charger has no other profile.
+client.handle("GetCompositeSchedule", () => ({ status: "Accepted" }));
 client.handle("GetConfiguration", ({ params }) => ({ unknownKey: params.key }));
 client.handle("GetVariables", ({ params }) => ({
   getVariableResult: params.getVariableData.map((item) => ({ ...item, attributeStatus: "UnknownVariable" })),

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.connector.api.TimeBounds;
 import java.util.ArrayDeque;
 
 /**
@@ -26,12 +27,19 @@ public final class ChargerSession {
     /** How long samples are frequent after a limit has changed. A vehicle follows within about 10 s. */
     private static final long RESPONSE_DURATION_MILLIS = 12_000;
 
+    /** How long a removed charger stays connected, so that it can be resumed. */
+    private static final long REMOVAL_TIMEOUT_MILLIS = 90_000;
+
+    /** @param arrival the region time at which the call arrived */
+    private record ReceivedReport(ChargerReport report, TimeBounds arrival, DeferredResult response) {}
+
     private record DeferredResult(OcppMessage.CallResult result, long deadlineMillis) {}
 
     private final OcppContext context;
     private final OcppDialect dialect;
     private final SessionRuntime runtime;
     private final CallChannel calls;
+    private final StationOutlets outlets = new StationOutlets();
     private final ChargerSetup setup;
     private final ChargerClock clock;
     private final OutletMeter outlet;
@@ -40,6 +48,11 @@ public final class ChargerSession {
     private final ProfileReconciler reconciler;
     private final ReadingRecorder readings;
     private final ArrayDeque<DeferredResult> deferredResults = new ArrayDeque<>();
+
+    /** The calls that name no outlet, and those after them, until the number of outlets is known. */
+    private final ArrayDeque<ReceivedReport> unresolvedReports = new ArrayDeque<>();
+
+    private long removalDeadlineMillis;
     private long firstCallMillis;
     private long lastPollMillis;
     private long responseEndMillis;
@@ -54,7 +67,7 @@ public final class ChargerSession {
         this.runtime = runtime;
         dialect = version.createDialect();
         calls = new CallChannel(runtime);
-        setup = new ChargerSetup(dialect, context.readingIntervalSeconds());
+        setup = new ChargerSetup(dialect, context.readingIntervalSeconds(), outlets);
         clock = new ChargerClock(runtime);
         outlet = new OutletMeter(profile.ratedWatts());
         lastPollMillis = runtime.getMonotonicMillis();
@@ -69,6 +82,8 @@ public final class ChargerSession {
             public void handleRemoval(AttachedDevice removed) {
                 runtime.execute(() -> {
                     isRemoved = true;
+                    removalDeadlineMillis = runtime.getMonotonicMillis() + REMOVAL_TIMEOUT_MILLIS;
+                    reconciler.recordRemoval(context.getRegionMillis());
                     advanceSession();
                 });
             }
@@ -81,7 +96,7 @@ public final class ChargerSession {
                 });
             }
         });
-        reconciler = new ProfileReconciler(context, dialect, device, calls, setup, clock, curtailments);
+        reconciler = new ProfileReconciler(context, dialect, device, calls, setup, clock, outlet, curtailments);
         readings = new ReadingRecorder(context, device, runtime, curtailments, this::advanceSession);
     }
 
@@ -105,17 +120,22 @@ public final class ChargerSession {
             return;
         }
         if (calls.hasTimedOut()
-                || deferredResults.size() > MAX_DEFERRED_RESULT_COUNT
+                || deferredResults.size() + unresolvedReports.size() > MAX_DEFERRED_RESULT_COUNT
                 || readings.getPendingRegisterCount() > MAX_PENDING_REGISTER_COUNT) {
             recordProblem(calls.hasTimedOut() ? "call_timeout" : "rate_limit");
             closeSession();
             return;
         }
         long nowMillis = context.getRegionMillis();
+        recordResolvedReports(nowMillis);
+        reconciler.advanceTime(nowMillis);
         if (isRemoved) {
-            if (calls.isIdle()) {
-                calls.sendCall(dialect.createClearProfile(), _ -> closeSession());
+            if (reconciler.isReleased() || runtime.getMonotonicMillis() >= removalDeadlineMillis) {
+                closeSession();
+            } else if (calls.isIdle() && !reconciler.trySendDirective(nowMillis)) {
+                var _ = reconciler.trySendResume(nowMillis);
             }
+            sendDeferredResults();
             return;
         }
         readings.storeNextReadings(nowMillis);
@@ -128,7 +148,7 @@ public final class ChargerSession {
                 && runtime.getMonotonicMillis() >= firstCallMillis
                 && !reconciler.trySendDirective(nowMillis)
                 && !setup.trySendStep(calls)
-                && !reconciler.trySendResume(outlet.getSuspendedSinceMillis(), nowMillis)) {
+                && !reconciler.trySendResume(nowMillis)) {
             pollCharger(nowMillis);
         }
     }
@@ -161,26 +181,48 @@ public final class ChargerSession {
             reconciler.forgetProfile(nowMillis);
             setup.restartSetup(dialect.parseBootNotification(call.payload()));
         }
-        var result = new OcppMessage.CallResult(call.messageId(), payload);
-        if (recordReport(dialect.parseReport(call), nowMillis)) {
-            deferredResults.add(new DeferredResult(result, runtime.getMonotonicMillis() + COMMIT_TIMEOUT_MILLIS));
-        } else {
-            runtime.sendText(result.formatText());
+        unresolvedReports.add(new ReceivedReport(
+                dialect.parseReport(call),
+                context.getRegionTime(),
+                new DeferredResult(
+                        new OcppMessage.CallResult(call.messageId(), payload),
+                        runtime.getMonotonicMillis() + COMMIT_TIMEOUT_MILLIS)));
+    }
+
+    private void recordResolvedReports(long nowMillis) {
+        while (!unresolvedReports.isEmpty()) {
+            ReceivedReport received = unresolvedReports.element();
+            ChargerReport report = received.report();
+            if (report.outletNumber() == ChargerReport.UNNAMED_OUTLET
+                    && !report.samples().isEmpty()
+                    && !outlets.isCountKnown()) {
+                if (runtime.getMonotonicMillis() < received.response().deadlineMillis()) {
+                    return;
+                }
+                sendCommitTimeout(received.response());
+            } else if (recordReport(report, received.arrival(), nowMillis)) {
+                deferredResults.add(received.response());
+            } else {
+                runtime.sendText(received.response().result().formatText());
+            }
+            unresolvedReports.remove();
         }
     }
 
     /** Returns whether the report has a boundary's register. The charger deletes that when its call is answered. */
-    private boolean recordReport(ChargerReport report, long nowMillis) {
-        setup.recordOutlet(report.outletNumber());
-        boolean isOutlet = report.outletNumber() == 1;
-        if (isOutlet && report.state() != null) {
-            outlet.setState(report.state(), nowMillis);
-            reportStoppedOutlet();
+    private boolean recordReport(ChargerReport report, TimeBounds arrival, long nowMillis) {
+        int outletNumber = outlets.resolveOutlet(report);
+        boolean isOutlet = outletNumber == 1;
+        if (isOutlet) {
+            outlet.recordReport(report, nowMillis);
+            if (report.state() != null) {
+                reportStoppedOutlet();
+            }
         }
         boolean hasBoundary = false;
         for (MeterSample sample : report.samples()) {
             ChargerClock.SampleTiming timing =
-                    clock.recordTimestamp(sample.timeMillis(), context.getRegionTime(), calls.getRoundTripMillis());
+                    clock.recordTimestamp(sample.timeMillis(), arrival, calls.getRoundTripMillis());
             if (timing == ChargerClock.SampleTiming.INVALID) {
                 recordProblem("wrong_clock");
                 continue;
@@ -190,11 +232,13 @@ public final class ChargerSession {
             if (powerWatts != MeterSample.UNKNOWN) {
                 lastPollMillis = runtime.getMonotonicMillis();
                 outlet.recordPower(powerWatts);
-                reconciler.recordPower(powerWatts, nowMillis);
                 reportPower(powerWatts);
             }
+            if (isOutlet && !isQueued) {
+                reconciler.recordSample(sample, powerWatts, nowMillis);
+            }
             if (sample.energyWattHours() != MeterSample.UNKNOWN
-                    && (isOutlet || (report.outletNumber() == 0 && outlet.isSameMeter(sample)))) {
+                    && (isOutlet || (outletNumber == 0 && outlet.isSameMeter(sample)))) {
                 hasBoundary |= readings.addSample(sample, isQueued, nowMillis);
             }
         }
@@ -206,13 +250,16 @@ public final class ChargerSession {
             if (readings.isDurable()) {
                 runtime.sendText(deferredResults.remove().result().formatText());
             } else if (runtime.getMonotonicMillis() >= deferredResults.element().deadlineMillis()) {
-                recordProblem("commit_timeout");
-                sendError(
-                        deferredResults.remove().result().messageId(), "InternalError", "The sample is not stored yet");
+                sendCommitTimeout(deferredResults.remove());
             } else {
                 return;
             }
         }
+    }
+
+    private void sendCommitTimeout(DeferredResult response) {
+        recordProblem("commit_timeout");
+        sendError(response.result().messageId(), "InternalError", "The sample is not stored yet");
     }
 
     /** Asks for a sample if none has come. That also detects a dead connection. */

@@ -1,11 +1,8 @@
 package io.gridshed.connector.ocpp;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Identifies and configures a charger, after each connect and boot. A refused step is skipped. */
 final class ChargerSetup {
@@ -13,12 +10,15 @@ final class ChargerSetup {
 
     private final OcppDialect dialect;
     private final int readingIntervalSeconds;
+    private final StationOutlets outlets;
     private final ArrayDeque<SetupStep> steps = new ArrayDeque<>();
     private ChargerModel model = ChargerModel.UNKNOWN;
-    private @Nullable RateUnit rateUnit;
-    private boolean hasSeveralOutlets;
+    private RateUnit rateUnit = RateUnit.AMPERES;
+    private boolean isIdentified;
+    private boolean isStateAnnounced;
 
-    ChargerSetup(OcppDialect dialect, int readingIntervalSeconds) {
+    ChargerSetup(OcppDialect dialect, int readingIntervalSeconds, StationOutlets outlets) {
+        this.outlets = outlets;
         this.dialect = dialect;
         this.readingIntervalSeconds = readingIntervalSeconds;
         restartSetup(ChargerModel.UNKNOWN);
@@ -27,14 +27,20 @@ final class ChargerSetup {
 
     void restartSetup(ChargerModel newModel) {
         model = newModel;
-        rateUnit = null;
+        isIdentified = false;
         steps.clear();
+        steps.add(new SetupStep(
+                dialect.createOutletCountQuery(),
+                result -> outlets.recordQueryResult(dialect.hasSecondOutlet(result))));
         steps.add(
                 new SetupStep(dialect.createRateUnitQuery(), result -> rateUnit = dialect.parseRateUnitResult(result)));
+        steps.add(new SetupStep(dialect.createOutletTrigger(dialect.getStateMessage()), result -> {
+            isIdentified = true;
+            isStateAnnounced = result.path("status").asText().equals("Accepted");
+        }));
         steps.add(new SetupStep(dialect.createOutletTrigger("MeterValues"), _ -> {}));
         dialect.createConfiguration(readingIntervalSeconds)
                 .forEach(request -> steps.add(new SetupStep(request, _ -> {})));
-        steps.add(new SetupStep(dialect.createOutletTrigger(dialect.getStateMessage()), _ -> {}));
     }
 
     boolean trySendStep(CallChannel calls) {
@@ -45,9 +51,9 @@ final class ChargerSetup {
         return step != null;
     }
 
-    /** Returns whether the charger has been asked for its model and its rate unit. */
+    /** Returns whether the charger has been asked for its model, outlets, rate unit and state. */
     boolean isIdentified() {
-        return rateUnit != null;
+        return isIdentified;
     }
 
     ChargerModel getModel() {
@@ -55,15 +61,15 @@ final class ChargerSetup {
     }
 
     RateUnit getRateUnit() {
-        return requireNonNullElse(rateUnit, RateUnit.AMPERES);
+        return rateUnit;
     }
 
-    void recordOutlet(int outletNumber) {
-        hasSeveralOutlets |= outletNumber > 1;
-    }
-
-    /** A profile would limit all outlets, but only the first is metered. */
     boolean hasSeveralOutlets() {
-        return hasSeveralOutlets;
+        return outlets.hasSeveralOutlets();
+    }
+
+    /** Returns whether the charger has agreed to send its state. In 2.0.1 it does so only within a transaction. */
+    boolean isStateAnnounced() {
+        return isStateAnnounced;
     }
 }

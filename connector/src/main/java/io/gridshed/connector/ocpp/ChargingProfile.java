@@ -3,7 +3,8 @@ package io.gridshed.connector.ocpp;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /**
- * A limit on a whole charger, with an absolute end. All profiles have one identifier, so each replaces the last.
+ * A limit on the first outlet's transaction, with an absolute end. All profiles have one identifier, so each replaces the last.
+ * It is a {@code TxProfile}, because a profile of another purpose could replace an installer's, which 1.6 cannot list.
  *
  * @param startMillis 0 for immediately
  */
@@ -25,13 +26,14 @@ record ChargingProfile(int limitWatts, long startMillis, long endMillis) {
     /** Writes the fields that both versions share. */
     void writeFields(ObjectNode profile, ObjectNode schedule, RateUnit unit, OcppSettings settings, long nowMillis) {
         long validFromMillis = startMillis > nowMillis ? startMillis : nowMillis - BACKDATING_MILLIS;
-        profile.put("stackLevel", 0)
+        profile.put("chargingProfilePurpose", "TxProfile")
+                .put("stackLevel", 0)
                 .put("chargingProfileKind", "Absolute")
                 .put("validFrom", OcppJson.formatTime(validFromMillis))
                 .put("validTo", OcppJson.formatTime(endMillis));
         schedule.put("startSchedule", OcppJson.formatTime(validFromMillis))
                 .put("duration", endMillis / 1000 - validFromMillis / 1000)
-                .put("chargingRateUnit", unit == RateUnit.WATTS ? "W" : "A")
+                .put("chargingRateUnit", unit.getSymbol())
                 .putArray("chargingSchedulePeriod")
                 .addObject()
                 .put("startPeriod", 0)

@@ -7,13 +7,45 @@ import org.jspecify.annotations.Nullable;
 
 final class Ocpp16Dialect implements OcppDialect {
     @Override
-    public OcppRequest createSetProfile(ChargingProfile profile, RateUnit unit, OcppSettings settings, long nowMillis) {
-        ObjectNode payload = OcppJson.createObject().put("connectorId", 0);
-        ObjectNode fields = payload.putObject("csChargingProfiles")
-                .put("chargingProfileId", ChargingProfile.PROFILE_ID)
-                .put("chargingProfilePurpose", "ChargePointMaxProfile");
+    public OcppRequest createSetProfile(
+            ChargingProfile profile,
+            @Nullable String transactionId,
+            RateUnit unit,
+            OcppSettings settings,
+            long nowMillis) {
+        ObjectNode payload = OcppJson.createObject().put("connectorId", 1);
+        ObjectNode fields =
+                payload.putObject("csChargingProfiles").put("chargingProfileId", ChargingProfile.PROFILE_ID);
+        if (transactionId != null) {
+            fields.put("transactionId", Integer.parseInt(transactionId));
+        }
         profile.writeFields(fields, fields.putObject("chargingSchedule"), unit, settings, nowMillis);
         return new OcppRequest("SetChargingProfile", payload);
+    }
+
+    @Override
+    public boolean requiresTransactionId() {
+        return false;
+    }
+
+    @Override
+    public OcppRequest createScheduleQuery(long durationSeconds, RateUnit unit) {
+        return new OcppRequest(
+                "GetCompositeSchedule",
+                OcppJson.createObject()
+                        .put("connectorId", 1)
+                        .put("duration", durationSeconds)
+                        .put("chargingRateUnit", unit.getSymbol()));
+    }
+
+    @Override
+    public OcppRequest createOutletCountQuery() {
+        return createQuery("NumberOfConnectors");
+    }
+
+    @Override
+    public boolean hasSecondOutlet(JsonNode outletCountResult) {
+        return outletCountResult.at("/configurationKey/0/value").asInt() > 1;
     }
 
     @Override
@@ -53,9 +85,7 @@ final class Ocpp16Dialect implements OcppDialect {
 
     @Override
     public OcppRequest createRateUnitQuery() {
-        ObjectNode payload = OcppJson.createObject();
-        payload.putArray("key").add("ChargingScheduleAllowedChargingRateUnit");
-        return new OcppRequest("GetConfiguration", payload);
+        return createQuery("ChargingScheduleAllowedChargingRateUnit");
     }
 
     @Override
@@ -77,18 +107,30 @@ final class Ocpp16Dialect implements OcppDialect {
 
     @Override
     public ChargerReport parseReport(OcppMessage.Call call) {
-        int outletNumber = call.payload().path("connectorId").asInt();
+        JsonNode payload = call.payload();
+        int outletNumber = payload.path("connectorId").asInt();
+        // A transaction that started offline has the identifier -1 until its start is answered.
+        int namedId = payload.path("transactionId").asInt();
+        String transactionId = namedId > 0 ? Integer.toString(namedId) : null;
         return switch (call.action()) {
             case "MeterValues" ->
                 new ChargerReport(
                         outletNumber,
                         null,
-                        MeterSample.parseSamples(call.payload().path("meterValue")));
-            case "StatusNotification" ->
+                        MeterSample.parseSamples(payload.path("meterValue")),
+                        transactionId,
+                        /* endsTransaction= */ false);
+            case "StatusNotification" -> ChargerReport.fromStatus(outletNumber, payload.path("status"));
+            case "StartTransaction" ->
                 new ChargerReport(
                         outletNumber,
-                        ChargerReport.OutletState.parseState(call.payload().path("status")),
-                        List.of());
+                        null,
+                        List.of(),
+                        Long.toString(createTransactionId(payload)),
+                        /* endsTransaction= */ false);
+            case "StopTransaction" ->
+                new ChargerReport(
+                        ChargerReport.UNNAMED_OUTLET, null, List.of(), transactionId, /* endsTransaction= */ true);
             default -> ChargerReport.EMPTY;
         };
     }
@@ -97,12 +139,7 @@ final class Ocpp16Dialect implements OcppDialect {
     public @Nullable ObjectNode createVersionResult(OcppMessage.Call call) {
         return switch (call.action()) {
             case "Authorize", "StopTransaction" -> createAuthorization();
-            // The start's second gives a repeated call the same identifier in every process.
-            case "StartTransaction" ->
-                createAuthorization()
-                        .put(
-                                "transactionId",
-                                1 + OcppJson.parseTime(call.payload().path("timestamp")) / 1000 % Integer.MAX_VALUE);
+            case "StartTransaction" -> createAuthorization().put("transactionId", createTransactionId(call.payload()));
             case "DiagnosticsStatusNotification", "SignedFirmwareStatusNotification" -> OcppJson.createObject();
             default -> null;
         };
@@ -111,6 +148,17 @@ final class Ocpp16Dialect implements OcppDialect {
     @Override
     public String getFormatErrorCode() {
         return "FormationViolation";
+    }
+
+    /** The start's second gives a repeated call the same identifier in every process. */
+    private static long createTransactionId(JsonNode start) {
+        return 1 + OcppJson.parseTime(start.path("timestamp")) / 1000 % Integer.MAX_VALUE;
+    }
+
+    private static OcppRequest createQuery(String key) {
+        ObjectNode payload = OcppJson.createObject();
+        payload.putArray("key").add(key);
+        return new OcppRequest("GetConfiguration", payload);
     }
 
     private static ObjectNode createAuthorization() {

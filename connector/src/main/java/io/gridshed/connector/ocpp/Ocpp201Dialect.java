@@ -7,14 +7,51 @@ import org.jspecify.annotations.Nullable;
 
 final class Ocpp201Dialect implements OcppDialect {
     @Override
-    public OcppRequest createSetProfile(ChargingProfile profile, RateUnit unit, OcppSettings settings, long nowMillis) {
-        ObjectNode payload = OcppJson.createObject().put("evseId", 0);
-        ObjectNode fields = payload.putObject("chargingProfile")
-                .put("id", ChargingProfile.PROFILE_ID)
-                .put("chargingProfilePurpose", "ChargingStationMaxProfile");
+    public OcppRequest createSetProfile(
+            ChargingProfile profile,
+            @Nullable String transactionId,
+            RateUnit unit,
+            OcppSettings settings,
+            long nowMillis) {
+        ObjectNode payload = OcppJson.createObject().put("evseId", 1);
+        ObjectNode fields = payload.putObject("chargingProfile").put("id", ChargingProfile.PROFILE_ID);
+        if (transactionId != null) {
+            fields.put("transactionId", transactionId);
+        }
         ObjectNode schedule = fields.putArray("chargingSchedule").addObject().put("id", ChargingProfile.PROFILE_ID);
         profile.writeFields(fields, schedule, unit, settings, nowMillis);
         return new OcppRequest("SetChargingProfile", payload);
+    }
+
+    @Override
+    public boolean requiresTransactionId() {
+        return true;
+    }
+
+    @Override
+    public OcppRequest createScheduleQuery(long durationSeconds, RateUnit unit) {
+        return new OcppRequest(
+                "GetCompositeSchedule",
+                OcppJson.createObject()
+                        .put("evseId", 1)
+                        .put("duration", durationSeconds)
+                        .put("chargingRateUnit", unit.getSymbol()));
+    }
+
+    /** EVSEs are numbered from 1 without gaps, and each must have this variable. */
+    @Override
+    public OcppRequest createOutletCountQuery() {
+        ObjectNode variable = createVariable("EVSE", "AvailabilityState");
+        variable.withObjectProperty("component").putObject("evse").put("id", 2);
+        return createQuery(List.of(variable));
+    }
+
+    @Override
+    public boolean hasSecondOutlet(JsonNode outletCountResult) {
+        return outletCountResult
+                .at("/getVariableResult/0/attributeStatus")
+                .asText()
+                .equals("Accepted");
     }
 
     @Override
@@ -73,6 +110,9 @@ final class Ocpp201Dialect implements OcppDialect {
     public List<OcppRequest> createConfiguration(int readingIntervalSeconds) {
         return List.of(
                 createChange("AlignedDataCtrlr", "Measurands", MeterSample.ENERGY_MEASURAND),
+                // A triggered sample has the aligned measurands. A charger without the power refuses this second
+                // change.
+                createChange("AlignedDataCtrlr", "Measurands", SAMPLED_MEASURANDS),
                 createChange("AlignedDataCtrlr", "Interval", readingIntervalSeconds),
                 createChange("SampledDataCtrlr", "TxUpdatedMeasurands", SAMPLED_MEASURANDS),
                 createChange("SampledDataCtrlr", "TxUpdatedInterval", SAMPLE_INTERVAL_SECONDS),
@@ -87,18 +127,21 @@ final class Ocpp201Dialect implements OcppDialect {
         return switch (call.action()) {
             case "MeterValues" ->
                 new ChargerReport(
-                        payload.path("evseId").asInt(), null, MeterSample.parseSamples(payload.path("meterValue")));
-            case "StatusNotification" ->
-                new ChargerReport(
                         payload.path("evseId").asInt(),
-                        ChargerReport.OutletState.parseState(payload.path("connectorStatus")),
-                        List.of());
+                        null,
+                        MeterSample.parseSamples(payload.path("meterValue")),
+                        null,
+                        /* endsTransaction= */ false);
+            case "StatusNotification" ->
+                ChargerReport.fromStatus(payload.path("evseId").asInt(), payload.path("connectorStatus"));
             // Only a transaction's first event needs to name its EVSE.
             case "TransactionEvent" ->
                 new ChargerReport(
-                        payload.at("/evse/id").asInt(1),
+                        payload.at("/evse/id").asInt(ChargerReport.UNNAMED_OUTLET),
                         ChargerReport.OutletState.parseState(payload.at("/transactionInfo/chargingState")),
-                        MeterSample.parseSamples(payload.path("meterValue")));
+                        MeterSample.parseSamples(payload.path("meterValue")),
+                        payload.at("/transactionInfo/transactionId").asText(null),
+                        payload.path("eventType").asText().equals("Ended"));
             default -> ChargerReport.EMPTY;
         };
     }

@@ -16,7 +16,21 @@ interface OcppDialect {
 
     String SAMPLED_MEASURANDS = MeterSample.ENERGY_MEASURAND + "," + MeterSample.POWER_MEASURAND;
 
-    OcppRequest createSetProfile(ChargingProfile profile, RateUnit unit, OcppSettings settings, long nowMillis);
+    OcppRequest createSetProfile(
+            ChargingProfile profile,
+            @Nullable String transactionId,
+            RateUnit unit,
+            OcppSettings settings,
+            long nowMillis);
+
+    /** Returns whether a charger rejects a profile that names no transaction. */
+    boolean requiresTransactionId();
+
+    OcppRequest createScheduleQuery(long durationSeconds, RateUnit unit);
+
+    OcppRequest createOutletCountQuery();
+
+    boolean hasSecondOutlet(JsonNode outletCountResult);
 
     OcppRequest createClearProfile();
 

@@ -59,10 +59,13 @@ final class ProfilePlanner {
         return probe != null;
     }
 
-    void recordPower(int newPowerWatts, @Nullable ChargingProfile heldProfile, long nowMillis) {
-        powerWatts = newPowerWatts;
+    /** @param newPowerWatts measured or derived, or {@link MeterSample#UNKNOWN} */
+    void recordSample(MeterSample sample, int newPowerWatts, @Nullable ChargingProfile heldProfile, long nowMillis) {
+        if (newPowerWatts != MeterSample.UNKNOWN) {
+            powerWatts = newPowerWatts;
+        }
         if (probe != null && probe.getProfile().equals(heldProfile)) {
-            probe.recordPower(newPowerWatts, nowMillis);
+            probe.recordSample(sample, nowMillis);
         }
     }
 

@@ -2,6 +2,8 @@ package io.gridshed.connector.ocpp;
 
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.Directive;
+import io.gridshed.connector.ocpp.ResumeTracker.PauseEvidence;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +11,25 @@ import org.jspecify.annotations.Nullable;
 final class ProfileReconciler {
     private static final long CLEAR_RETRY_DELAY_MILLIS = 10_000;
     private static final long SET_RETRY_DELAY_MILLIS = 120_000;
-    private static final long RESUME_TIMEOUT_MILLIS = 15_000;
     private static final long RESUME_PROFILE_MILLIS = 60_000;
+    private static final long TRANSACTION_ID_TIMEOUT_MILLIS = 30_000;
 
+    /**
+     * @param planned the limit that the directive needs
+     * @param profile what the charger is sent, or null for a clear. It omits what a lower limit or the lack of a transaction ensures.
+     * @param transaction the one that {@code profile} is for
+     */
     private record ProfileWrite(
-            Directive directive, @Nullable ChargingProfile profile) {}
+            Directive directive,
+            @Nullable ChargingProfile planned,
+            @Nullable ChargingProfile profile,
+            OutletMeter.@Nullable Transaction transaction) {
+        static ProfileWrite createClear(Directive directive) {
+            return new ProfileWrite(directive, null, null, null);
+        }
+    }
+
+    private record ResumeAttempt(Directive directive, long endMillis) {}
 
     private final OcppContext context;
     private final OcppDialect dialect;
@@ -21,16 +37,25 @@ final class ProfileReconciler {
     private final CallChannel calls;
     private final ChargerSetup setup;
     private final ChargerClock clock;
+    private final OutletMeter outlet;
     private final CurtailmentLog curtailments;
     private final ProfilePlanner planner;
+    private final ForeignLimits foreignLimits;
+    private final ResumeTracker resumeTracker;
 
     /** Null while it is unknown what the charger holds. */
     private @Nullable ProfileWrite accepted;
 
+    private @Nullable ResumeAttempt resumeAttempt;
+    private OutletMeter.@Nullable Transaction transaction;
+
+    /** Whether the charger has rejected a profile outside a transaction. */
+    private boolean isAwaitingTransaction;
+
+    private boolean isRemoved;
+    private long transactionIdDeadlineMillis;
     private long clearRetryMillis;
     private long setRetryMillis;
-    private long lastPausedMillis;
-    private long resumeSentMillis;
 
     ProfileReconciler(
             OcppContext context,
@@ -39,6 +64,7 @@ final class ProfileReconciler {
             CallChannel calls,
             ChargerSetup setup,
             ChargerClock clock,
+            OutletMeter outlet,
             CurtailmentLog curtailments) {
         this.context = context;
         this.dialect = dialect;
@@ -46,18 +72,38 @@ final class ProfileReconciler {
         this.calls = calls;
         this.setup = setup;
         this.clock = clock;
+        this.outlet = outlet;
         this.curtailments = curtailments;
         planner = new ProfilePlanner(context, device.getProfile().deviceId());
+        foreignLimits = new ForeignLimits(context, dialect, calls, setup);
+        resumeTracker = new ResumeTracker(outlet, context.getRegionMillis());
         forgetProfile(context.getRegionMillis());
     }
 
     /** After a connect or a boot, the charger may hold any earlier profile or none. */
     void forgetProfile(long nowMillis) {
         accepted = null;
+        resumeAttempt = null;
+        isAwaitingTransaction = false;
+        transactionIdDeadlineMillis = nowMillis + TRANSACTION_ID_TIMEOUT_MILLIS;
         clearRetryMillis = 0;
         setRetryMillis = 0;
-        lastPausedMillis = nowMillis;
+        foreignLimits.invalidateSchedule();
         planner.stopProbe(nowMillis);
+    }
+
+    /** From now on the charger is only released. */
+    void recordRemoval(long nowMillis) {
+        isRemoved = true;
+        calls.discardResult();
+        forgetProfile(nowMillis);
+    }
+
+    /** Returns whether the charger has accepted a clear, and is not suspended by an earlier profile. */
+    boolean isReleased() {
+        return accepted != null
+                && accepted.profile() == null
+                && !(outlet.isSuspended() && resumeTracker.getEvidence() == PauseEvidence.LIKELY);
     }
 
     boolean isCurtailable(long nowMillis) {
@@ -68,66 +114,142 @@ final class ProfileReconciler {
         return planner.isProbing();
     }
 
-    void recordPower(int powerWatts, long nowMillis) {
-        planner.recordPower(powerWatts, accepted == null ? null : accepted.profile(), nowMillis);
+    /** Takes a current sample of the outlet. {@code powerWatts} is measured, derived or {@link MeterSample#UNKNOWN}. */
+    void recordSample(MeterSample sample, int powerWatts, long nowMillis) {
+        planner.recordSample(sample, powerWatts, getHeldProfile(), nowMillis);
+        foreignLimits.recordPower(powerWatts, accepted == null || findActiveProfile(nowMillis) != null, nowMillis);
+    }
+
+    /** Follows the outlet's transaction, whose end deletes the profile, and its state. */
+    void advanceTime(long nowMillis) {
+        if (!Objects.equals(transaction, outlet.getTransaction())) {
+            transaction = outlet.getTransaction();
+            isAwaitingTransaction = false;
+            setRetryMillis = 0;
+            foreignLimits.invalidateSchedule();
+            planner.stopProbe(nowMillis);
+        }
+        ChargingProfile active = findActiveProfile(nowMillis);
+        if (active != null && active.limitWatts() == 0) {
+            resumeTracker.recordPause(nowMillis);
+        }
+        resumeTracker.advanceTime(nowMillis);
     }
 
     /** Sends the call that the newest directive needs, if any, and returns whether it did. The channel must be idle. */
     boolean trySendDirective(long nowMillis) {
         Directive directive = device.findLastDirective().orElse(null);
-        if (directive == null) {
+        if (directive == null || isResuming(directive, nowMillis)) {
             return false;
         }
-        if (!directive.isCurtailment() || !isCurtailable(nowMillis)) {
+        if (isRemoved || !directive.isCurtailment() || !isCurtailable(nowMillis)) {
             planner.stopProbe(nowMillis);
-            return trySendWrite(new ProfileWrite(directive, null), nowMillis);
+            return trySendWrite(ProfileWrite.createClear(directive), nowMillis);
         }
         if (directive.isShortening()) {
             planner.stopProbe(nowMillis);
-            return trySendWrite(new ProfileWrite(directive, shortenAcceptedProfile(directive, nowMillis)), nowMillis);
+            return trySendWrite(shortenAcceptedWrite(directive, nowMillis), nowMillis);
         }
         // The charger keeps its profile meanwhile, so that a reconnect causes no load step.
-        return setup.isIdentified()
-                && trySendWrite(
-                        new ProfileWrite(directive, planner.planProfile(directive, setup.getModel(), nowMillis)),
-                        nowMillis);
+        return setup.isIdentified() && !isTransactionIdDue(nowMillis) && trySendCurtailment(directive, nowMillis);
     }
 
-    /**
-     * Some chargers stay suspended after a limit of 0 A until they get a higher one, or ignore the first such limit. Sends
-     * a short limit of the rated power, once after each pause; the directive is then written again.
-     */
-    boolean trySendResume(long suspendedSinceMillis, long nowMillis) {
-        ChargingProfile active = curtailments.findActiveProfile(nowMillis);
-        if (planner.isProbing() || (active != null && active.limitWatts() == 0)) {
-            lastPausedMillis = nowMillis;
-        }
+    /** Sends the highest limit that the directive and other profiles allow. It stays until the charger charges, or expires. */
+    boolean trySendResume(long nowMillis) {
         if (accepted == null
-                || resumeSentMillis > lastPausedMillis
-                || Math.max(suspendedSinceMillis, lastPausedMillis) > nowMillis - RESUME_TIMEOUT_MILLIS) {
+                || planner.isProbing()
+                || setup.hasSeveralOutlets()
+                || !resumeTracker.isAttemptDue(nowMillis)) {
             return false;
         }
-        int ratedWatts =
-                Math.max(device.getProfile().ratedWatts(), context.settings().getMinChargingWatts());
+        long endMillis = nowMillis + RESUME_PROFILE_MILLIS;
+        if (foreignLimits.trySendQuery(endMillis, nowMillis)) {
+            return true;
+        }
+        int minWatts = context.settings().getMinChargingWatts();
+        int limitWatts = Math.min(
+                Math.max(device.getProfile().ratedWatts(), minWatts),
+                foreignLimits.findAllowedWatts(nowMillis, endMillis));
+        ChargingProfile planned = accepted.planned();
+        if (planned != null && planned.isActiveAt(nowMillis)) {
+            limitWatts = Math.min(limitWatts, planned.limitWatts());
+            endMillis = Math.min(endMillis, planned.endMillis());
+        }
+        resumeTracker.recordAttempt(endMillis);
+        if (limitWatts < minWatts || (!foreignLimits.hasSchedule() && isSuspendedByOther())) {
+            return false;
+        }
+        resumeAttempt = new ResumeAttempt(accepted.directive(), endMillis);
         accepted = null;
-        resumeSentMillis = nowMillis;
-        calls.sendCall(
-                createSetProfile(new ChargingProfile(ratedWatts, 0, nowMillis + RESUME_PROFILE_MILLIS), nowMillis),
-                _ -> {});
+        calls.sendCall(createSetProfile(new ChargingProfile(limitWatts, 0, endMillis), nowMillis), _ -> {});
         context.recordProblem(device.getProfile().deviceId(), "suspended");
         return true;
     }
 
-    private @Nullable ChargingProfile shortenAcceptedProfile(Directive directive, long nowMillis) {
-        ChargingProfile held = accepted == null ? null : accepted.profile();
-        if (held == null) {
-            return null;
+    private boolean isResuming(Directive directive, long nowMillis) {
+        return resumeAttempt != null
+                && resumeAttempt.directive().equals(directive)
+                && nowMillis < resumeAttempt.endMillis()
+                && outlet.isSuspended();
+    }
+
+    private boolean isSuspendedByOther() {
+        return outlet.isSuspended() && resumeTracker.getEvidence() != PauseEvidence.LIKELY;
+    }
+
+    private boolean isTransactionIdDue(long nowMillis) {
+        return dialect.requiresTransactionId()
+                && setup.isStateAnnounced()
+                && accepted == null
+                && transaction == null
+                && nowMillis < transactionIdDeadlineMillis;
+    }
+
+    private @Nullable ChargingProfile getHeldProfile() {
+        return accepted != null && Objects.equals(accepted.transaction(), transaction) ? accepted.profile() : null;
+    }
+
+    private boolean mayHoldLimitBelow(int limitWatts) {
+        ChargingProfile held = getHeldProfile();
+        return accepted == null || (held != null && held.limitWatts() < limitWatts);
+    }
+
+    private @Nullable ChargingProfile findActiveProfile(long nowMillis) {
+        ChargingProfile held = getHeldProfile();
+        return held != null && held.isActiveAt(nowMillis) ? held : null;
+    }
+
+    private boolean trySendCurtailment(Directive directive, long nowMillis) {
+        ChargingProfile planned = planner.planProfile(directive, setup.getModel(), nowMillis);
+        ChargingProfile profile = isAwaitingTransaction ? null : planned;
+        if (profile != null && profile.limitWatts() > 0 && !profile.equals(getHeldProfile())) {
+            if (!clock.isVerified()) {
+                return false;
+            }
+            if (foreignLimits.trySendQuery(profile.endMillis(), nowMillis)) {
+                return true;
+            }
+            ChargingProfile allowed = foreignLimits.restrictProfile(profile, isSuspendedByOther(), nowMillis);
+            // After a clear, the next schedule shows only the other limits.
+            boolean isObscured = foreignLimits.hasSchedule() && mayHoldLimitBelow(profile.limitWatts());
+            profile = isObscured && !profile.equals(allowed) ? null : allowed;
         }
-        var shortened = new ChargingProfile(
-                held.limitWatts(),
-                held.startMillis(),
-                Math.min(held.endMillis(), directive.endMillis() - ChargerClock.TOLERANCE_MILLIS));
-        return shortened.isActiveAt(nowMillis) ? shortened : null;
+        return trySendWrite(
+                new ProfileWrite(directive, planned, profile, profile == null ? null : transaction), nowMillis);
+    }
+
+    private ProfileWrite shortenAcceptedWrite(Directive directive, long nowMillis) {
+        ChargingProfile held = getHeldProfile();
+        if (held != null) {
+            var shortened = new ChargingProfile(
+                    held.limitWatts(),
+                    held.startMillis(),
+                    Math.min(held.endMillis(), directive.endMillis() - ChargerClock.TOLERANCE_MILLIS));
+            if (shortened.isActiveAt(nowMillis)) {
+                return new ProfileWrite(directive, shortened, shortened, transaction);
+            }
+        }
+        return ProfileWrite.createClear(directive);
     }
 
     private boolean trySendWrite(ProfileWrite write, long nowMillis) {
@@ -140,23 +262,33 @@ final class ProfileReconciler {
                 ? nowMillis >= clearRetryMillis
                 : clock.isVerified() && device.findDirective().equals(Optional.of(directive));
         if (isAllowed) {
+            boolean isHeldProfileUnknown = accepted == null && resumeAttempt == null;
+            if (mayHoldLimitBelow(profile == null ? Integer.MAX_VALUE : profile.limitWatts())) {
+                foreignLimits.invalidateSchedule();
+            }
             accepted = null;
+            resumeAttempt = null;
             calls.sendCall(
                     profile == null ? dialect.createClearProfile() : createSetProfile(profile, nowMillis),
-                    new CommandId(directive.sequenceNumber(), directive.eventId(), directive.isShortening())
-                            .formatSuffix(),
-                    result -> handleResult(write, result.path("status").asText()));
+                    isRemoved
+                            ? ""
+                            : new CommandId(directive.sequenceNumber(), directive.eventId(), directive.isShortening())
+                                    .formatSuffix(),
+                    result -> handleResult(write, result.path("status").asText(), isHeldProfileUnknown));
         }
         return isAllowed;
     }
 
-    private void handleResult(ProfileWrite write, String status) {
+    private void handleResult(ProfileWrite write, String status, boolean wasHeldProfileUnknown) {
         long nowMillis = context.getRegionMillis();
         if (status.equals("Accepted") || (write.profile() == null && status.equals("Unknown"))) {
             accepted = write;
-            curtailments.addChange(nowMillis, write.directive().sequenceNumber(), write.profile());
+            if (wasHeldProfileUnknown && write.profile() == null && status.equals("Accepted")) {
+                resumeTracker.recordPause(nowMillis);
+            }
+            curtailments.addChange(nowMillis, write.directive().sequenceNumber(), write.planned());
             boolean hasEnded = write.directive().endMillis() - ChargerClock.TOLERANCE_MILLIS < nowMillis + 1000;
-            if (write.profile() != null
+            if (write.planned() != null
                     || !write.directive().isCurtailment()
                     || write.directive().isShortening()
                     || hasEnded) {
@@ -165,6 +297,10 @@ final class ProfileReconciler {
         } else if (write.profile() == null) {
             clearRetryMillis = nowMillis + CLEAR_RETRY_DELAY_MILLIS;
             context.recordProblem(device.getProfile().deviceId(), "clear_rejected");
+        } else if (!Objects.equals(write.transaction(), transaction)) {
+            context.recordProblem(device.getProfile().deviceId(), "transaction_changed");
+        } else if (transaction == null && status.equals("Rejected") && !outlet.isDrawingPower()) {
+            isAwaitingTransaction = true;
         } else {
             setRetryMillis = nowMillis + SET_RETRY_DELAY_MILLIS;
             context.recordProblem(device.getProfile().deviceId(), "profile_rejected");
@@ -172,6 +308,11 @@ final class ProfileReconciler {
     }
 
     private OcppRequest createSetProfile(ChargingProfile profile, long nowMillis) {
-        return dialect.createSetProfile(profile, setup.getRateUnit(), context.settings(), nowMillis);
+        return dialect.createSetProfile(
+                profile,
+                transaction == null ? null : transaction.id(),
+                setup.getRateUnit(),
+                context.settings(),
+                nowMillis);
     }
 }

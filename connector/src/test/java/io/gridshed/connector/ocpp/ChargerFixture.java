@@ -92,6 +92,12 @@ final class ChargerFixture {
         final List<OcppMessage.Call> sentCalls = new ArrayList<>();
         int demandWatts = RATED_WATTS;
         long energyJoules = 3_600_000_000L;
+        int registerResolutionWattHours = 1;
+
+        /** The supply voltage as a percentage of the nominal one. It scales the power under a limit. */
+        int voltagePercent = 100;
+
+        int standbyWatts;
 
         /** Whether messages are lost in both directions, without a close. */
         boolean isLinkDown;
@@ -161,12 +167,13 @@ final class ChargerFixture {
 
         @Override
         public long readEnergyWattHours(long timeMillis) {
-            return energyJoules / 3600;
+            return energyJoules / 3600 / registerResolutionWattHours * registerResolutionWattHours;
         }
 
         @Override
         public int readPowerWatts() {
-            return limit == null ? demandWatts : Math.min(demandWatts, limit.limitWatts());
+            return standbyWatts
+                    + (limit == null ? demandWatts : Math.min(demandWatts, limit.limitWatts() * voltagePercent / 100));
         }
 
         @Override

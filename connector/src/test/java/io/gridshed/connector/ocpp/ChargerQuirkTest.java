@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.within;
 import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
 import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,7 +28,10 @@ class ChargerQuirkTest {
     }
 
     @ParameterizedTest
-    @EnumSource(value = ChargerQuirk.class, mode = EnumSource.Mode.EXCLUDE, names = "IGNORES_ABSOLUTE_PROFILES")
+    @EnumSource(
+            value = ChargerQuirk.class,
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"IGNORES_ABSOLUTE_PROFILES", "SLOW_CONTROL_LOOP"})
     void limitsMetersAndReleasesTheCharger(ChargerQuirk quirk) {
         TestCharger charger = fixture.connectCharger(quirk);
         fixture.advanceSeconds(60);
@@ -109,10 +114,86 @@ class ChargerQuirkTest {
         assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 20", "10, 20", "100, 20"})
+    void takesNoRoundingOfTheRegisterForAnExpiry(int resolutionWattHours, int standbyWatts) {
+        List<TestCharger> chargers = IntStream.range(0, 10)
+                .mapToObj(index -> {
+                    TestCharger charger = fixture.connectCharger(
+                            ChargerQuirk.KEEPS_EXPIRED_PROFILE, ChargerQuirk.REPORTS_EXPORT_CURRENT);
+                    charger.registerResolutionWattHours = resolutionWattHours;
+                    charger.standbyWatts = standbyWatts;
+                    charger.voltagePercent = 100 + index;
+                    return charger;
+                })
+                .toList();
+        fixture.advanceSeconds(60);
+
+        chargers.forEach(charger -> charger.sendCurtailment(0, 900));
+        fixture.advanceSeconds(900);
+
+        assertThat(chargers)
+                .allSatisfy(charger -> assertThat(charger.listSentLimits()).containsOnly(MIN_WATTS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, REPORTS_EXPORT_CURRENT",
+        "10, REPORTS_EXPORT_CURRENT",
+        "10, IGNORES_WATT_LIMITS",
+        "100, IGNORES_WATT_LIMITS"
+    })
+    void qualifiesACorrectModelWithACoarseRegister(int resolutionWattHours, ChargerQuirk quirk) {
+        List<TestCharger> chargers =
+                Stream.generate(() -> fixture.connectCharger(quirk)).limit(20).toList();
+        chargers.forEach(charger -> charger.registerResolutionWattHours = resolutionWattHours);
+        fixture.advanceSeconds(60);
+
+        chargers.forEach(charger -> charger.sendCurtailment(0, 900));
+        fixture.advanceSeconds(200);
+
+        assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, IGNORES_WATT_LIMITS",
+        "1, IGNORES_WATT_LIMITS",
+        "0, NO_COMPOSITE_SCHEDULE",
+        "1, IGNORES_FIRST_LIMIT_AFTER_PAUSE"
+    })
+    void holdsTheResumingLimitUntilTheChargerCharges(int delaySeconds, ChargerQuirk quirk) {
+        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.SLOW_CONTROL_LOOP, quirk};
+        fixture.restartConnector(quirks);
+        TestCharger charger = fixture.connectCharger(quirks);
+        charger.sendCurtailment(0, 600);
+        fixture.advanceSeconds(30 + delaySeconds);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        charger.sendRelease();
+        fixture.advanceSeconds(100);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+    }
+
+    @Test
+    void resumesARemovedChargerBeforeItsConnectionCloses() {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED);
+        charger.sendCurtailment(0, 600);
+
+        charger.device.removeDevice();
+        fixture.advanceSeconds(20);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+        assertThat(charger.connection).isNull();
+    }
+
     @Test
     void repeatsALimitThatWasIgnoredAfterAPause() {
-        fixture.restartConnector(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE);
-        TestCharger charger = fixture.connectCharger(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE);
+        fixture.restartConnector(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        TestCharger charger = fixture.connectCharger(
+                ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.NO_COMPOSITE_SCHEDULE);
         charger.sendCurtailment(0, 600);
         charger.sendCurtailment(2400, 600);
         assertThat(charger.readPowerWatts()).isZero();

@@ -209,6 +209,29 @@ class ChargerSessionTest {
     }
 
     @Test
+    void limitsEachTransactionOfACurtailment() {
+        TestCharger charger = fixture.connectCharger();
+        charger.demandWatts = 0;
+        charger.firmware.setInTransaction(false);
+        fixture.advanceSeconds(1);
+
+        Directive curtailment = charger.sendCurtailment(2400, 900);
+        fixture.advanceSeconds(60);
+
+        assertThat(charger.device.confirmedDirectives).endsWith(curtailment);
+        for (int transactionCount = 0; transactionCount < 2; transactionCount++) {
+            assertThat(charger.device.isReachable).isTrue();
+            charger.demandWatts = RATED_WATTS;
+            charger.firmware.setInTransaction(true);
+            fixture.advanceSeconds(1);
+            assertThat(charger.readPowerWatts()).isEqualTo(2400);
+            charger.demandWatts = 0;
+            charger.firmware.setInTransaction(false);
+            fixture.advanceSeconds(30);
+        }
+    }
+
+    @Test
     void prefersAMeasuredPowerToAnOutdatedStatus() {
         TestCharger charger = fixture.connectCharger();
         charger.connection.session.receiveText("""

@@ -30,19 +30,40 @@ record ChargerPayloads(OcppVersion version, Set<ChargerQuirk> quirks) {
         return isVersion16() ? "StatusNotification" : "TransactionEvent";
     }
 
-    ObjectNode createState(String state, long chargerMillis, long sequenceNumber) {
+    ObjectNode createState(String state, int transactionId, long chargerMillis, long sequenceNumber) {
         ObjectNode payload = OcppJson.createObject().put("timestamp", OcppJson.formatTime(chargerMillis));
         if (isVersion16()) {
             return payload.put("connectorId", 1).put("errorCode", "NoError").put("status", state);
         }
-        payload.putObject("transactionInfo").put("transactionId", "1").put("chargingState", state);
+        payload.putObject("transactionInfo")
+                .put("transactionId", Integer.toString(transactionId))
+                .put("chargingState", state);
         return payload.put("eventType", "Updated")
                 .put("triggerReason", "ChargingStateChanged")
                 .put("seqNo", sequenceNumber);
     }
 
+    String getTransactionAction(boolean isStart) {
+        if (!isVersion16()) {
+            return "TransactionEvent";
+        }
+        return isStart ? "StartTransaction" : "StopTransaction";
+    }
+
+    ObjectNode createTransactionChange(boolean isStart, int transactionId, long chargerMillis, long sequenceNumber) {
+        if (!isVersion16()) {
+            return createState(isStart ? "EVConnected" : "Idle", transactionId, chargerMillis, sequenceNumber)
+                    .put("eventType", isStart ? "Started" : "Ended");
+        }
+        ObjectNode payload = OcppJson.createObject().put("timestamp", OcppJson.formatTime(chargerMillis));
+        return isStart
+                ? payload.put("connectorId", 1).put("idTag", "resident")
+                : payload.put("transactionId", transactionId);
+    }
+
+    /** @param powerWatts negative if the power is not among the measurands */
     ObjectNode createSample(long chargerMillis, long energyWattHours, int powerWatts) {
-        ObjectNode payload = createMeterValues();
+        ObjectNode payload = createMeterValues(1);
         ArrayNode values = addMeterValue(payload, chargerMillis);
         addValue(values, ENERGY_MEASURAND, "Sample.Periodic", energyWattHours);
         if (quirks.contains(ChargerQuirk.REPEATS_TRANSACTION_START_REGISTER)) {
@@ -50,16 +71,18 @@ record ChargerPayloads(OcppVersion version, Set<ChargerQuirk> quirks) {
         }
         if (quirks.contains(ChargerQuirk.REPORTS_EXPORT_CURRENT)) {
             addValue(values, "Current.Export", "Sample.Periodic", powerWatts / ChargerProfiles.VOLTAGE);
-        } else {
+        } else if (powerWatts >= 0) {
             addValue(values, "Power.Active.Import", "Sample.Periodic", powerWatts);
         }
         return payload;
     }
 
     ObjectNode createAlignedSamples(List<MeterRegister> registers) {
-        ObjectNode payload = createMeterValues();
+        ObjectNode payload = createMeterValues(quirks.contains(ChargerQuirk.STATION_ALIGNED_SAMPLES) ? 0 : 1);
         for (MeterRegister register : registers) {
-            ArrayNode values = addMeterValue(payload, register.boundaryMillis());
+            ArrayNode values = addMeterValue(
+                    payload,
+                    register.boundaryMillis() - (quirks.contains(ChargerQuirk.EARLY_ALIGNED_TIMESTAMPS) ? 1000 : 0));
             addValue(values, ENERGY_MEASURAND, "Sample.Clock", register.energyWattHours());
             if (quirks.contains(ChargerQuirk.REPEATS_TRANSACTION_START_REGISTER)) {
                 addValue(values, ENERGY_MEASURAND, "Transaction.Begin", 0);
@@ -73,22 +96,24 @@ record ChargerPayloads(OcppVersion version, Set<ChargerQuirk> quirks) {
         ObjectNode result = OcppJson.createObject();
         boolean needsWatts = quirks.contains(ChargerQuirk.REJECTS_AMPERE_LIMITS);
         for (JsonNode key : query.path("key")) {
+            String unitNames = needsWatts ? "Power" : "Current,Power";
             result.withArrayProperty("configurationKey")
                     .addObject()
                     .put("key", key.asText())
                     .put("readonly", true)
-                    .put("value", needsWatts ? "Power" : "Current,Power");
+                    .put("value", key.asText().equals("NumberOfConnectors") ? "1" : unitNames);
         }
         for (JsonNode variable : query.path("getVariableData")) {
             String value = switch (variable.at("/variable/name").asText()) {
                 case "VendorName" -> VENDOR;
                 case "Model" -> MODEL;
                 case "FirmwareVersion" -> getFirmwareVersion();
-                default -> needsWatts ? "W" : "A,W";
+                case "RateUnit" -> needsWatts ? "W" : "A,W";
+                default -> "";
             };
             result.withArrayProperty("getVariableResult")
                     .add(variable.<ObjectNode>deepCopy()
-                            .put("attributeStatus", "Accepted")
+                            .put("attributeStatus", value.isEmpty() ? "UnknownComponent" : "Accepted")
                             .put("attributeValue", value));
         }
         return result;
@@ -114,8 +139,8 @@ record ChargerPayloads(OcppVersion version, Set<ChargerQuirk> quirks) {
         return version == OcppVersion.V1_6;
     }
 
-    private ObjectNode createMeterValues() {
-        return OcppJson.createObject().put(isVersion16() ? "connectorId" : "evseId", 1);
+    private ObjectNode createMeterValues(int outletNumber) {
+        return OcppJson.createObject().put(isVersion16() ? "connectorId" : "evseId", outletNumber);
     }
 
     private static ArrayNode addMeterValue(ObjectNode payload, long chargerMillis) {

@@ -20,5 +20,12 @@ public enum ChargerQuirk {
     REPEATS_TRANSACTION_START_REGISTER,
     /** Keeps only the 10 newest samples while offline. */
     SHORT_SAMPLE_QUEUE,
-    NO_ALIGNED_SAMPLES
+    NO_ALIGNED_SAMPLES,
+    NO_COMPOSITE_SCHEDULE,
+    /** Evaluates its profiles every 2 s. */
+    SLOW_CONTROL_LOOP,
+    /** An aligned sample has the time of the last meter read, 1 s before its boundary. */
+    EARLY_ALIGNED_TIMESTAMPS,
+    /** Aligned samples name the whole charger, not the outlet. */
+    STATION_ALIGNED_SAMPLES
 }

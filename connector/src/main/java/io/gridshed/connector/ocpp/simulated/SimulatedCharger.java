@@ -46,12 +46,21 @@ public final class SimulatedCharger {
     private boolean isBootDue;
     private boolean isHeartbeatDue;
     private boolean isSampleDue;
+    private boolean isSampleTriggered;
+
+    /** In 2.0.1 a triggered sample has the aligned measurands. */
+    private boolean hasTriggeredPower;
+
+    private boolean isInTransaction = true;
+    private boolean isTransactionReported = true;
+    private int transactionId = 1;
 
     public SimulatedCharger(OcppVersion version, Set<ChargerQuirk> quirks, ChargerPlatform platform) {
         this.quirks = quirks;
+        hasTriggeredPower = version == OcppVersion.V1_6;
         this.platform = platform;
         payloads = new ChargerPayloads(version, quirks);
-        profiles = new ChargerProfiles(quirks, platform);
+        profiles = new ChargerProfiles(version, quirks, platform);
         rebootCharger();
     }
 
@@ -62,6 +71,19 @@ public final class SimulatedCharger {
         isAccepted = false;
         if (quirks.contains(ChargerQuirk.WRONG_TIME_AFTER_BOOT)) {
             stepClock(BOOT_CLOCK_ERROR_MILLIS - clockOffsetMillis);
+        }
+    }
+
+    /** Stores a profile of another party, such as an installer. */
+    public void installProfile(ProfileSlot slot, StoredProfile profile) {
+        profiles.installProfile(slot, profile);
+    }
+
+    /** Starts or ends a transaction. A new charger is in one. */
+    public void setInTransaction(boolean isNowInTransaction) {
+        isInTransaction = isNowInTransaction;
+        if (!isInTransaction) {
+            profiles.deleteTransactionProfiles();
         }
     }
 
@@ -199,23 +221,33 @@ public final class SimulatedCharger {
         } else if (isHeartbeatDue) {
             isHeartbeatDue = false;
             sendCall("Heartbeat", OcppJson.createObject(), List.of(), nowMillis);
-        } else if (!state.equals(reportedState)) {
+        } else if (isInTransaction != isTransactionReported) {
+            isTransactionReported = isInTransaction;
+            reportedState = "";
+            transactionId += isInTransaction ? 1 : 0;
+            sendCall(
+                    payloads.getTransactionAction(isInTransaction),
+                    payloads.createTransactionChange(isInTransaction, transactionId, chargerMillis, callCount),
+                    List.of(),
+                    nowMillis);
+        } else if (isInTransaction && !state.equals(reportedState)) {
             reportedState = state;
             sendCall(
                     payloads.getStateAction(),
-                    payloads.createState(state, chargerMillis, callCount),
+                    payloads.createState(state, transactionId, chargerMillis, callCount),
                     List.of(),
                     nowMillis);
         } else if (!queuedRegisters.isEmpty() && nowMillis >= retryMillis) {
             List<MeterRegister> registers =
                     queuedRegisters.stream().limit(MAX_REGISTERS_PER_CALL).toList();
             sendCall("MeterValues", payloads.createAlignedSamples(registers), registers, nowMillis);
-        } else if (isSampleDue) {
+        } else if (isSampleDue || isSampleTriggered) {
+            int powerWatts = isSampleDue || hasTriggeredPower ? platform.readPowerWatts() : -1;
             isSampleDue = false;
+            isSampleTriggered = false;
             sendCall(
                     "MeterValues",
-                    payloads.createSample(
-                            chargerMillis, platform.readEnergyWattHours(nowMillis), platform.readPowerWatts()),
+                    payloads.createSample(chargerMillis, platform.readEnergyWattHours(nowMillis), powerWatts),
                     List.of(),
                     nowMillis);
         }
@@ -231,6 +263,7 @@ public final class SimulatedCharger {
             queuedRegisters.removeAll(Set.copyOf(call.registers()));
             platform.onRegistersAcknowledged(call.registers());
         }
+        transactionId = result.path("transactionId").asInt(transactionId);
         boolean isBoot = call.action().equals("BootNotification");
         isAccepted |= isBoot;
         if (result.has("currentTime")
@@ -247,7 +280,10 @@ public final class SimulatedCharger {
     private void answerCall(OcppMessage.Call call, long nowMillis) {
         ObjectNode result = switch (call.action()) {
             case "SetChargingProfile" ->
-                OcppJson.createStatus(profiles.setProfile(call, nowMillis + clockOffsetMillis));
+                OcppJson.createStatus(
+                        profiles.setProfile(call, isInTransaction ? transactionId : 0, nowMillis + clockOffsetMillis));
+            case "GetCompositeSchedule" ->
+                profiles.createCompositeSchedule(call.payload(), nowMillis + clockOffsetMillis);
             case "ClearChargingProfile" -> OcppJson.createStatus(profiles.clearProfile());
             case "GetConfiguration", "GetVariables" -> payloads.createVariables(call.payload());
             case "ChangeConfiguration", "SetVariables" -> changeVariable(call.payload(), nowMillis);
@@ -279,6 +315,8 @@ public final class SimulatedCharger {
                 sampleIntervalMillis = valueMillis;
                 nextSampleMillis = nowMillis + valueMillis;
             }
+            case "Measurands" ->
+                hasTriggeredPower = change.findPath("attributeValue").asText().contains("Power");
             case "WebSocketPingInterval" -> pingIntervalMillis = valueMillis;
             default -> {}
         }
@@ -289,9 +327,10 @@ public final class SimulatedCharger {
         switch (requestedMessage) {
             case "BootNotification" -> isBootDue = true;
             case "Heartbeat" -> isHeartbeatDue = true;
-            case "MeterValues" -> isSampleDue = true;
+            case "MeterValues" -> isSampleTriggered = true;
             default -> reportedState = "";
         }
-        return OcppJson.createStatus("Accepted");
+        return OcppJson.createStatus(
+                requestedMessage.equals("TransactionEvent") && !isInTransaction ? "Rejected" : "Accepted");
     }
 }

@@ -1,0 +1,60 @@
+package io.gridshed.connector.ocpp;
+
+/**
+ * Decides when a suspended charger needs a higher limit. Some chargers stay suspended after a limit of 0 A until they get
+ * one, or ignore the first. The attempts end only when the charger charges.
+ */
+final class ResumeTracker {
+    private static final long SUSPENSION_TIMEOUT_MILLIS = 15_000;
+    private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
+
+    /** Whether a profile of the connector can be the cause of a suspension. */
+    enum PauseEvidence {
+        NONE,
+        /** Nothing is known about earlier connections. */
+        POSSIBLE,
+        LIKELY
+    }
+
+    private final OutletMeter outlet;
+    private PauseEvidence evidence = PauseEvidence.POSSIBLE;
+    private long lastPausedMillis;
+    private long nextAttemptMillis;
+    private long retryDelayMillis = SUSPENSION_TIMEOUT_MILLIS;
+
+    ResumeTracker(OutletMeter outlet, long nowMillis) {
+        this.outlet = outlet;
+        lastPausedMillis = nowMillis;
+    }
+
+    PauseEvidence getEvidence() {
+        return evidence;
+    }
+
+    /** Records that the charger has had a profile of the connector until {@code nowMillis} whose limit is, or may be, 0 A. */
+    void recordPause(long nowMillis) {
+        evidence = PauseEvidence.LIKELY;
+        lastPausedMillis = nowMillis;
+        nextAttemptMillis = 0;
+        retryDelayMillis = SUSPENSION_TIMEOUT_MILLIS;
+    }
+
+    void advanceTime(long nowMillis) {
+        // An earlier state may precede the pause.
+        if (outlet.isCharging() && nowMillis - lastPausedMillis >= SUSPENSION_TIMEOUT_MILLIS) {
+            evidence = PauseEvidence.NONE;
+        }
+    }
+
+    boolean isAttemptDue(long nowMillis) {
+        return evidence != PauseEvidence.NONE
+                && nowMillis >= nextAttemptMillis
+                && Math.max(outlet.getSuspendedSinceMillis(), lastPausedMillis)
+                        <= nowMillis - SUSPENSION_TIMEOUT_MILLIS;
+    }
+
+    void recordAttempt(long attemptEndMillis) {
+        nextAttemptMillis = attemptEndMillis + retryDelayMillis;
+        retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+    }
+}
