@@ -10,4 +10,4 @@
 
 **Cost.** A meter file that adds a second meter to a home needs every region. A file of readings looks up each meter's home.
 
-**Test.** `PaymentRunTest.addsNoNegativeEnergyForAHomeWithoutMeterReadings`.
+**Test.** `PaymentRunTest.addsNoNegativeEnergyForAHomeWithoutMeterReadings` and `ConcurrentMetersTest`.

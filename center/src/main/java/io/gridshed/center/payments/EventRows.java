@@ -51,6 +51,16 @@ final class EventRows {
         return versions.getLast().regions().stream().allMatch(regional -> hasSource(regional, source));
     }
 
+    /** Returns, by region, the number of the last version that lists rows which are lost, and which later occurrences continue. */
+    SortedMap<String, Integer> findContinuedVersions() {
+        SortedMap<String, Integer> numbersByRegion = new TreeMap<>();
+        versions.forEach(version -> version.regions().stream()
+                .filter(this::isContinued)
+                .forEach(regional -> numbersByRegion.put(
+                        regional.manifest().region(), version.event().manifest().version())));
+        return numbersByRegion;
+    }
+
     /** @param includesUnbegunRegions whether a region pays in which the event never began */
     Measurements readMeasurements(List<Rate> rates, boolean includesUnbegunRegions) {
         SortedSet<String> regions = new TreeSet<>();
@@ -73,11 +83,19 @@ final class EventRows {
         return new Measurements(homes, errorsByRegion);
     }
 
+    private boolean isContinued(PublishedManifest<RegionalManifest> regional) {
+        return versions.getLast().listRegionalManifests().stream()
+                .anyMatch(newest -> newest.region().equals(regional.manifest().region())
+                        && newest.continuesLostVersion(regional.manifest()));
+    }
+
     private void readRegion(String region, HomeMeasurements homes) {
         for (MeterSource source : MeterSource.values()) {
             List<PublishedManifest<RegionalManifest>> newestFirst = versions.reversed().stream()
                     .flatMap(version -> version.regions().stream())
-                    .filter(regional -> regional.manifest().region().equals(region) && hasSource(regional, source))
+                    .filter(regional -> regional.manifest().region().equals(region)
+                            && hasSource(regional, source)
+                            && !isContinued(regional))
                     .toList();
             if (newestFirst.isEmpty()) {
                 continue;

@@ -1,15 +1,20 @@
 package io.gridshed.center.payments;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.HomeHistory;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.payments.BookedEntitlements;
 import io.gridshed.core.payments.Entitlements;
 import io.gridshed.core.payments.EventEntitlements;
+import io.gridshed.core.payments.HomeMeasurements;
 import io.gridshed.core.payments.SeasonEntitlements;
 import io.gridshed.core.payments.proto.EventBasis;
 import io.gridshed.core.payments.proto.LedgerItem;
@@ -24,11 +29,13 @@ import io.gridshed.core.verification.MeterSource;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Computes the items that a run still lacks: one per event whose amounts have changed, and then one per such season. */
@@ -47,7 +54,7 @@ final class RunAttempt {
     private final List<Rate> rates;
     private final Omissions.Builder omissions = Omissions.newBuilder();
 
-    private record PastEvent(String eventId, long startMillis, boolean wasCancelledBeforeStart) {}
+    private record PastEvent(String eventId, long startMillis, long endMillis, boolean wasCancelledBeforeStart) {}
 
     RunAttempt(CenterReplica replica, ResultSource results, RunRecord run) {
         this.replica = replica;
@@ -89,6 +96,7 @@ final class RunAttempt {
                 .map(event -> new PastEvent(
                         event.getEventId(),
                         event.getStartMillis(),
+                        Math.max(event.getStartMillis(), event.getEndMillis()),
                         event.getIsCancelled() && event.getCancelMillis() <= event.getStartMillis()))
                 .sorted(Comparator.comparingLong(PastEvent::startMillis).thenComparing(PastEvent::eventId))
                 .toList();
@@ -134,10 +142,21 @@ final class RunAttempt {
             PastEvent event, EventRows rows, BookedEntitlements booked, LedgerItem.Builder item) {
         EventRows.Measurements measured =
                 rows.readMeasurements(item.getBasis().getRatesList(), booked.hasLinesOfVersion5());
+        rows.findContinuedVersions().forEach((region, lostNumber) -> {
+            measured.homes()
+                    .addLostFigures(
+                            booked.limitToVersion(lostNumber),
+                            homeId -> findRegions(homeId, event).equals(Set.of(region)));
+            item.addOmissions(
+                    "event_id=%s pays only what was booked for the occurrences up to version=%d in region=%s, whose rows are lost"
+                            .formatted(event.eventId, lostNumber, region));
+        });
         Set<String> unreadRegions = measured.errorsByRegion().keySet();
         if (!unreadRegions.isEmpty()) {
             item.getBasisBuilder().addAllUnreadRegions(unreadRegions);
-            measured.homes().keepBookedHomes(booked, homeId -> hasDeviceInRegions(homeId, event, unreadRegions));
+            measured.homes()
+                    .keepBookedHomes(
+                            booked, homeId -> !Collections.disjoint(findRegions(homeId, event), unreadRegions));
         }
         measured.errorsByRegion()
                 .forEach((region, error) -> item.addOmissions(
@@ -157,10 +176,22 @@ final class RunAttempt {
         return computed;
     }
 
-    private boolean hasDeviceInRegions(String homeId, PastEvent event, Set<String> regions) {
-        return homeHistory.listDevices(homeId, event.startMillis).stream()
-                .flatMap(index -> directory.getOwnershipPeriods(index).findOwner(event.startMillis).stream())
-                .anyMatch(regions::contains);
+    /** Returns the regions that owned a device of the home when the event started, or when the device joined the home during it. */
+    private Set<String> findRegions(String homeId, PastEvent event) {
+        Set<String> regions = new TreeSet<>();
+        int homelessIndex = HomeMeasurements.findDeviceId(homeId)
+                .map(directory::findDeviceIndex)
+                .orElse(DeviceIdTable.NOT_FOUND);
+        Map<Integer, RangeSet<Long>> memberships = homelessIndex == DeviceIdTable.NOT_FOUND
+                ? homeHistory.findMemberships(homeId)
+                : Map.of(homelessIndex, TreeRangeSet.<Long>create().complement());
+        memberships.forEach((index, times) -> times.subRangeSet(Range.closed(event.startMillis, event.endMillis))
+                .asRanges()
+                .forEach(range -> directory
+                        .getOwnershipPeriods(index)
+                        .findOwner(range.lowerEndpoint())
+                        .ifPresent(regions::add)));
+        return regions;
     }
 
     private EventBasis createBasis(PastEvent event, ResultVersion newest, EventRows rows) {

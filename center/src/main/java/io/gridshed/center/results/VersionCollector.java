@@ -200,11 +200,15 @@ final class VersionCollector {
 
     /**
      * A cell that was rebuilt, or restored from a backup, numbers its versions again from what it has left. Such a
-     * version must not replace {@code listed}, which was computed from assignments and readings that the cell has lost.
+     * version must not replace {@code listed}, which was computed from assignments and readings that the cell has lost,
+     * unless it is of later occurrences.
      */
     private boolean isSuccessor(
             PublishedManifest<RegionalManifest> listed, PublishedManifest<RegionalManifest> candidate) {
         RegionalManifest manifest = candidate.manifest();
+        if (manifest.continuesLostVersion(listed.manifest())) {
+            return true;
+        }
         int versionDifference = manifest.version() - listed.manifest().version();
         if (versionDifference <= 1) {
             return versionDifference == 1 && manifest.previousHash().equals(listed.hash());

@@ -76,7 +76,9 @@ final class LedgerFixture implements ResultSource {
 
     final Set<String> unreachableRegions = new HashSet<>();
 
-    /** The length of the window of the next versions. */
+    /** The window of the next versions. */
+    Instant windowStart = FIRST_DAY;
+
     Duration windowLength = Duration.ofHours(1);
 
     private final ListMultimap<String, ResultVersion> versions = ArrayListMultimap.create();
@@ -239,8 +241,8 @@ final class LedgerFixture implements ResultSource {
                 EventManifest.class);
         var parameters = new VerificationParameters(
                 method,
-                FIRST_DAY,
-                FIRST_DAY.plus(windowLength),
+                windowStart,
+                windowStart.plus(windowLength),
                 300,
                 ZoneOffset.UTC,
                 List.of(),
@@ -259,7 +261,15 @@ final class LedgerFixture implements ResultSource {
                     regions.add(new PublishedManifest<>(
                             signed.computeHash(),
                             LENIENT_MAPPER.convertValue(
-                                    Map.of("region", region, "pageCount", 1, "parameters", parameters),
+                                    Map.of(
+                                            "region",
+                                            region,
+                                            "version",
+                                            version,
+                                            "pageCount",
+                                            1,
+                                            "parameters",
+                                            parameters),
                                     RegionalManifest.class),
                             signed));
                 });

@@ -182,6 +182,21 @@ class PaymentRunTest {
     }
 
     @Test
+    void addsTheOccurrenceAfterARebuildToTheBookedOne() throws IOException {
+        center.setRate("default", 0, "1", "1", "0");
+        List.of("a1", "b1").forEach(deviceId -> center.enrollDevice(deviceId, ""));
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "a1  1000", "b1  500");
+        payRun();
+        center.windowStart = LedgerFixture.getDay(2);
+
+        center.publishResult("E1", "a1  300");
+        assertThat(payRun()).containsExactly(",device:a1,default,30");
+        center.publishResult("E1", "a1  400");
+        assertThat(payRun()).containsExactly(",device:a1,default,10");
+    }
+
+    @Test
     void addsNoNegativeEnergyForAHomeWithoutMeterReadings() throws IOException {
         center.setRate("battery", 0, "1", "0", "0");
         setPremisesRate("cooling");

@@ -53,6 +53,10 @@ final class EventSettler {
             }
             settledRegions.get().forEach(region -> regions.put(region.region(), region));
         }
+        // What was settled for a lost version's occurrences stays so, and the later ones start from no version.
+        version.listRegionalManifests()
+                .forEach(listed -> regions.computeIfPresent(
+                        listed.region(), (_, base) -> continuesLostVersion(listed, base, history) ? null : base));
         long previousShedWh = sumShed(regions.values());
         var step =
                 new StatementFiles.VersionStep(settled == null ? 0 : settled.version(), manifest.version(), isInPeriod);
@@ -80,6 +84,13 @@ final class EventSettler {
                 sumShed(regions.values()) - previousShedWh,
                 manifest.totals().coverage(),
                 List.copyOf(regions.values()));
+    }
+
+    private static boolean continuesLostVersion(RegionalManifest listed, SettledRegion base, VersionHistory history) {
+        return history.versions().stream()
+                .flatMap(version -> version.regions().stream())
+                .anyMatch(earlier ->
+                        earlier.hash().equals(base.hash()) && listed.continuesLostVersion(earlier.manifest()));
     }
 
     /** Returns whether neither the center nor a region has a version that {@code settled} names. */

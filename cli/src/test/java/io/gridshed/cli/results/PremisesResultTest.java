@@ -87,9 +87,29 @@ class PremisesResultTest extends OneRegionFixture {
         runCommand("request", "E1");
 
         runCommand("request", "E1", "--source", "premises");
-        assertThat(sumChanges(1)).isEqualTo(800);
+        assertThat(sumChanges("E1", 1)).isEqualTo(800);
         runCommand("request", "E1", "--source", "devices");
-        assertThat(sumChanges(2)).isEqualTo(-800);
+        assertThat(sumChanges("E1", 2)).isEqualTo(-800);
+    }
+
+    @Test
+    void listsTheChangesOfAPageThatHasOnlyFurtherDevices() {
+        north.advanceTime(Duration.ofHours(5));
+        north.maxHomeNumber = TREATED_HOME;
+        north.enrollDevices("home");
+        north.startEvent("E2", Duration.ofHours(1), 50, TREATED_DEVICES);
+        north.advanceTime(Duration.ofHours(2));
+        north.addReadings(CANDIDATES.stream()
+                .map(index -> new Reading(index, 5, TREATED_DEVICES.contains(index) ? 100 : 500))
+                .toList());
+        north.addReadings(IntStream.rangeClosed(339, TREATED_HOME)
+                .mapToObj(home -> new Reading(FIRST_HOME_SERIES + home, 5, home == TREATED_HOME ? 3000 : 5000))
+                .toList());
+        runCommand("request", "E2");
+
+        runCommand("request", "E2", "--source", "premises");
+
+        assertThat(sumChanges("E2", 1)).isEqualTo(2000 - 1200);
     }
 
     @Test
@@ -129,11 +149,11 @@ class PremisesResultTest extends OneRegionFixture {
                 .toList());
     }
 
-    private long sumChanges(int baseVersion) {
+    private long sumChanges(String eventId, int baseVersion) {
         return cluster.client
                 .streamChanges(
                         cluster.client
-                                .listVersions("E1")
+                                .listVersions(eventId)
                                 .getLast()
                                 .listRegionalManifests()
                                 .getFirst(),

@@ -1,5 +1,6 @@
 package io.gridshed.cli.results;
 
+import static io.gridshed.cli.results.SimulatedRegion.CANDIDATES;
 import static io.gridshed.cli.results.SimulatedRegion.START;
 import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,6 +135,31 @@ class ResultRecoveryTest extends OneRegionFixture {
         assertThat(directory.resolve("export")).doesNotExist();
         assertThat(cluster.runResultsCommand("proof", "E1", "north" + DEVICE).err())
                 .isEqualTo(export.err());
+    }
+
+    @Test
+    void addsTheOccurrenceAfterARebuildToTheSettledLostVersion() throws IOException {
+        ResultVersion lost = publishFirstVersion();
+        createStatement("2026-08-01", "2026-08-20");
+        north = cluster.rebuildRegion(north);
+        north.finishRebuild(List.of("E1"), lost.listRegionalManifests());
+        north.advanceTime(Duration.ofHours(3));
+        north.startEvent("E1", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.addReadings(CANDIDATES.stream()
+                .map(index -> new Reading(index, 3, TREATED.contains(index) ? 100 : 600))
+                .toList());
+
+        assertThat(cluster.client
+                        .requestVersion("E1")
+                        .event()
+                        .manifest()
+                        .totals()
+                        .shedWh())
+                .isEqualTo(HOURLY_SHED_WH);
+        assertThat(createStatement("2026-08-20", "2026-08-21", formatPrevious("2026-08-20"))
+                        .adjustmentWh())
+                .isEqualTo(HOURLY_SHED_WH);
     }
 
     @Test

@@ -107,6 +107,8 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     Duration rampIn = Duration.ZERO;
 
     /** The survey cell of the stratum of each new event. */
+    int maxHomeNumber = Integer.MAX_VALUE;
+
     int stratumCell;
 
     private final RegionStateMachine state = new RegionStateMachine();
@@ -138,7 +140,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
                     .setDeviceId(getDeviceId(index))
                     .setRatedWatts(3000)
                     .setMeteringKind(metering.ordinal())
-                    .setHomeId(homePrefix + "-" + name + index / 6)
+                    .setHomeId(homePrefix + "-" + name + Math.min(index / 6, maxHomeNumber))
                     .setFeeder(index % 2 == 0 ? "harbor" : "=A1"));
         }
         applyChange(change -> change.setEnrollDevices(enrollment));

@@ -39,6 +39,18 @@ public final class BookedEntitlements implements Entitlements {
                         !item.getOmitsUnbegunRegions() && item.getTotals().getLineCount() > 0);
     }
 
+    /** Returns what was booked from the event's result versions up to {@code versionNumber}. */
+    public BookedEntitlements limitToVersion(int versionNumber) {
+        return new BookedEntitlements(
+                ledger,
+                items.stream()
+                        .takeWhile(item -> Math.max(
+                                        item.getBasis().getDeviceResult().getVersion(),
+                                        item.getBasis().getPremisesResult().getVersion())
+                                <= versionNumber)
+                        .toList());
+    }
+
     @Override
     public RoaringBitmap getBuckets() {
         return buckets;

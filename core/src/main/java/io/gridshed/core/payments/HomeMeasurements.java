@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,6 +30,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Sums the result rows of one event by home and program. It keeps them serialized, at about 30 bytes each. Not thread-safe. */
 public final class HomeMeasurements {
+    private static final String DEVICE_PREFIX = "device:";
+
     /** The program of a device that has none. */
     private final String defaultProgram;
 
@@ -46,7 +49,14 @@ public final class HomeMeasurements {
 
     /** A device without a home counts as a home of its own. */
     public static String resolveHomeId(String homeId, String deviceId) {
-        return homeId.isEmpty() ? "device:" + deviceId : homeId;
+        return homeId.isEmpty() ? DEVICE_PREFIX + deviceId : homeId;
+    }
+
+    /** Returns the device, if {@code homeId} has the form that {@link #resolveHomeId} gives one without a home. */
+    public static Optional<String> findDeviceId(String homeId) {
+        return homeId.startsWith(DEVICE_PREFIX)
+                ? Optional.of(homeId.substring(DEVICE_PREFIX.length()))
+                : Optional.empty();
     }
 
     /** @param isMeasured whether {@code row} has an interval with a reading and a baseline */
@@ -97,19 +107,30 @@ public final class HomeMeasurements {
     public void keepBookedHomes(Entitlements booked, Predicate<String> isInUnreadRegion) {
         for (int bucket : booked.getBuckets()) {
             Map<String, List<MeasuredRow>> rowsByHomeId = readRows(bucket);
-            for (LedgerLine line : booked.listLines(bucket)) {
-                if (!rowsByHomeId.containsKey(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId())) {
-                    addProgramRow(
-                            line.getProgram(),
-                            MeasuredRow.newBuilder()
-                                    .setHomeId(line.getHomeId())
-                                    .setIsBooked(true)
-                                    .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
-                                    .setIsMeasured(true)
-                                    .setShedWh(line.getMeasuredWh()));
-                }
-            }
+            booked.listLines(bucket).stream()
+                    .filter(line ->
+                            !rowsByHomeId.containsKey(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId()))
+                    .forEach(line ->
+                            addProgramRow(line.getProgram(), convertLine(line).setIsBooked(true)));
         }
+    }
+
+    /** Adds the {@code booked} figures of the homes that pass {@code homeIdFilter}. They are of intervals that no row has any more. */
+    public void addLostFigures(Entitlements booked, Predicate<String> homeIdFilter) {
+        for (int bucket : booked.getBuckets()) {
+            booked.listLines(bucket).stream()
+                    .filter(line -> homeIdFilter.test(line.getHomeId()))
+                    .forEach(line -> addProgramRow(
+                            line.getProgram(), convertLine(line).clearShedWh().setLostShedWh(line.getMeasuredWh())));
+        }
+    }
+
+    private static MeasuredRow.Builder convertLine(LedgerLine line) {
+        return MeasuredRow.newBuilder()
+                .setHomeId(line.getHomeId())
+                .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
+                .setIsMeasured(true)
+                .setShedWh(line.getMeasuredWh());
     }
 
     /** Returns the programs that took part without a rate, and so are paid nothing. */
@@ -198,9 +219,9 @@ public final class HomeMeasurements {
                                 sum.getIsTreated()
                                         ? Participation.PARTICIPATION_TREATED
                                         : Participation.PARTICIPATION_CONTROL)
-                        .setMeasuredWh(measuredWh)
+                        .setMeasuredWh(measuredWh + sum.getLostShedWh())
                         .build(),
-                sum.getIsTreated() && !isMeasured);
+                sum.getIsTreated() && !isMeasured && sum.getLostShedWh() == 0);
     }
 
     private void addParticipant(Participant participant, String program, MeasuredRow.Builder row) {
@@ -239,6 +260,7 @@ public final class HomeMeasurements {
         return first.toBuilder()
                 .mergeFrom(second)
                 .setShedWh(first.getShedWh() + second.getShedWh())
+                .setLostShedWh(first.getLostShedWh() + second.getLostShedWh())
                 .build();
     }
 }

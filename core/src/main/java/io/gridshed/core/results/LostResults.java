@@ -45,6 +45,16 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
         return Math.clamp(timeMillis / 1000 - VERSION_ORIGIN.getEpochSecond(), 1, Integer.MAX_VALUE);
     }
 
+    /** Returns whether all that this cell has of {@code event} follows the version that the center listed at the rebuild. */
+    public static boolean followsListedVersion(EarlierResults earlier, RegionEvent event, int intervalSeconds) {
+        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
+        return !event.selectedDevices().isEmpty()
+                && window.startMillis() < window.endMillis()
+                && earlier.containsListedPeriods(event.getEventId())
+                && window.startMillis()
+                        >= earlier.getListedPeriodsOrThrow(event.getEventId()).getEndMillis();
+    }
+
     /** Returns the lowest version number that no previous cell can have used for {@code event}. */
     public int getMinVersion(RegionEvent event) {
         boolean precedesLoss = earlier.containsListedPeriods(event.getEventId())

@@ -33,6 +33,17 @@ public record RegionalManifest(
         @Nullable IntervalSeries intervals,
         @Nullable LostPeriod lostPeriod)
         implements Manifest, RegionalFigures {
+    /**
+     * Returns whether a rebuilt cell has published this version for the occurrences after {@code earlier}, whose rows it has lost.
+     * It then adds to what was settled for {@code earlier}, instead of replacing it.
+     */
+    public boolean continuesLostVersion(RegionalManifest earlier) {
+        return (lostPeriod != null || earlier.parameters.countWindowIntervals() > 0)
+                && version > earlier.version
+                && parameters.countWindowIntervals() > 0
+                && !parameters.windowStart().isBefore(earlier.parameters.windowEnd());
+    }
+
     /** The last entries of the region's two logs that the version takes into account. */
     public record Cut(long controlIndex, long readingsIndex) {}
 

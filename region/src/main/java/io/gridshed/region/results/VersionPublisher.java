@@ -11,6 +11,7 @@ import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -108,6 +109,16 @@ final class VersionPublisher implements AutoCloseable {
     boolean hasLostVersions(String eventId) {
         int listedVersion = control.getState().getListedResultVersion(eventId);
         return listedVersion > 0 && store.findVersion(eventId, listedVersion).isEmpty();
+    }
+
+    /** Returns whether a lost version stays the newest. It does unless the event has had a later occurrence in this cell. */
+    boolean isLostVersionFinal(String eventId) {
+        return hasLostVersions(eventId)
+                && control.getState()
+                        .findEvent(eventId)
+                        .filter(event -> LostResults.followsListedVersion(
+                                control.getState().getEarlierResults(), event, source.getIntervalSeconds()))
+                        .isEmpty();
     }
 
     /**
@@ -220,7 +231,7 @@ final class VersionPublisher implements AutoCloseable {
         CompletableFuture.allOf(control.startReadBarrier(), log.readBarrier()).join();
         attemptLock.lock();
         try {
-            if (hasLostVersions(eventId)) {
+            if (isLostVersionFinal(eventId)) {
                 throw Status.FAILED_PRECONDITION
                         .withDescription(
                                 "region=%s lost version=%d of event_id=%s and its readings in a rebuild, so that version stays the newest"

@@ -244,7 +244,7 @@ final class VersionScheduler {
         long nowMillis = control.getRegionTimeMillis();
         if (store.isClosed(eventId)
                 || !publisher.canPublish()
-                || publisher.hasLostVersions(eventId)
+                || publisher.isLostVersionFinal(eventId)
                 || nowMillis < retryMillis.getOrDefault(eventId, 0L)) {
             return null;
         }
