@@ -97,4 +97,7 @@ public interface ReplicatedLog extends AutoCloseable {
                     "entry.length=" + entry.length + " exceeds MAX_ENTRY_BYTES=" + MAX_ENTRY_BYTES);
         }
     }
+
+    /** Has this replica write a snapshot soon, which frees the files that only the previous one holds. Does not wait for it. */
+    default void requestSnapshot() {}
 }

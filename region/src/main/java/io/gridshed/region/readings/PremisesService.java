@@ -1,11 +1,8 @@
 package io.gridshed.region.readings;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.gridshed.core.premises.MeterTable;
 import io.gridshed.core.premises.proto.PremisesBatch;
 import io.gridshed.core.readings.LongRow;
-import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.readings.proto.PremisesCommit;
@@ -81,16 +78,12 @@ final class PremisesService extends RegionPremisesServiceGrpc.RegionPremisesServ
                                 : expiry);
         PremisesBatch reduced = comparison.compareBatch();
         if (isStored) {
-            // The state machine packs the chunks into one ReadingBatch, and an overflow there would stop every replica.
-            checkArgument(
-                    reduced.getSerializedSize() <= ReadingBatch.MAX_BYTES,
-                    "The batch has sizeBytes=%s",
-                    reduced.getSerializedSize());
-            log.appendEntry(ReadingsStateMachine.createEntry()
-                            .setStagePremises(reduced)
-                            .build()
-                            .toByteArray())
-                    .join();
+            byte[] entry = ReadingsStateMachine.createEntry()
+                    .setStagePremises(reduced)
+                    .build()
+                    .toByteArray();
+            readings.checkEntry(entry);
+            new ReadingAdmission(log, readings).appendEntry(entry).join();
         }
         return comparison.getReply();
     }

@@ -106,11 +106,12 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         var correction = CorrectionEntry.newBuilder()
                 .setRecord(request.getCorrection())
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
-        log.appendEntry(ReadingsStateMachine.createEntry()
-                        .setCorrection(correction)
-                        .build()
-                        .toByteArray())
-                .join();
+        byte[] entry = ReadingsStateMachine.createEntry()
+                .setCorrection(correction)
+                .build()
+                .toByteArray();
+        readings.checkEntry(entry);
+        new ReadingAdmission(log, readings).appendEntry(entry).join();
     }
 
     /** Finds the device indexes, and throws at the first reading that this region cannot store. */

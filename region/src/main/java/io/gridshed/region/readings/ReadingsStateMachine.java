@@ -1,8 +1,9 @@
 package io.gridshed.region.readings;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
-import com.github.luben.zstd.Zstd;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.readings.ReadingBlock;
@@ -18,6 +19,7 @@ import io.gridshed.core.readings.proto.PremisesCommit;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.core.readings.proto.ReadingsSnapshot;
 import io.gridshed.core.readings.proto.UploadEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.region.readings.store.ArchivedSegments;
 import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
@@ -31,9 +33,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the readings log to the reading store and the result versions. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadingsStateMachine.class);
     private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 5);
     private static final int SNAPSHOT_VERSION = 2;
     private static final String STATE_FILE = "state";
@@ -42,6 +47,8 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private static final byte[] NO_RESULT = {};
 
     private final ReadingGrid grid;
+    private final EntryValidator validator;
+    private final LoggedInterval interval;
     private final StoredSeries devices;
     private final PremisesState premises;
     private final ResultState results;
@@ -66,6 +73,8 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
             Supplier<ArchivedSegments> archive) {
         this.archive = archive;
         this.grid = grid;
+        validator = new EntryValidator(grid);
+        interval = new LoggedInterval(grid.getIntervalSeconds());
         this.results = results;
         this.pins = pins;
         devices = new StoredSeries(grid, store);
@@ -83,13 +92,17 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     public byte[] applyEntry(long index, byte[] bytes) {
         ReadingsEntry entry = parseMessage(ReadingsEntry.parser(), bytes, "The readings log entry at index=" + index);
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
+        byte[] uploadedChunks;
+        try {
+            uploadedChunks = validator.checkEntry(entry);
+        } catch (IllegalArgumentException defect) {
+            return rejectEntry(index, entry, defect);
+        }
         switch (entry.getCommandCase()) {
+            case INTERVAL_SECONDS -> interval.applyInterval(entry.getIntervalSeconds());
             case UPLOAD ->
-                devices.storeBatch(new LoggedBatch(
-                        index,
-                        false,
-                        Zstd.decompress(entry.getUpload().getCompressedChunks().toByteArray()),
-                        getPlausibleRanges(entry.getUpload())));
+                devices.storeBatch(
+                        new LoggedBatch(index, false, uploadedChunks, getPlausibleRanges(entry.getUpload())));
             case CORRECTION -> applyCorrection(index, entry.getCorrection());
             case EXPIRE_BEFORE_MILLIS -> {
                 devices.expirePartitions(entry.getExpireBeforeMillis(), pins);
@@ -128,6 +141,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         var state = ReadingsSnapshot.newBuilder()
                 .setFormatVersion(SNAPSHOT_VERSION)
                 .setIntervalSeconds(grid.getIntervalSeconds())
+                .setIsIntervalLogged(interval.isLogged())
                 .setIsArchiveMarked(isArchiveMarked)
                 .addAllCorrections(listCorrections())
                 .addAllOutboxBatches(outbox.listBatches());
@@ -148,15 +162,11 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
         var state = ReadingsSnapshot.parseFrom(Files.readAllBytes(directory.resolve(STATE_FILE)));
-        if (state.getFormatVersion() != SNAPSHOT_VERSION || state.getIntervalSeconds() != grid.getIntervalSeconds()) {
-            throw new IOException("Snapshot %s has formatVersion=%d and reading_interval_s=%d, expected %d and %d"
-                    .formatted(
-                            directory,
-                            state.getFormatVersion(),
-                            state.getIntervalSeconds(),
-                            SNAPSHOT_VERSION,
-                            grid.getIntervalSeconds()));
+        if (state.getFormatVersion() != SNAPSHOT_VERSION) {
+            throw new IOException("Snapshot %s has formatVersion=%d, expected %d"
+                    .formatted(directory, state.getFormatVersion(), SNAPSHOT_VERSION));
         }
+        interval.restoreState(state);
         isArchiveMarked = state.getIsArchiveMarked();
         registers.restoreRegisters(state.getRegistersList());
         outbox.restoreBatches(state.getOutboxBatchesList());
@@ -216,6 +226,24 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return isArchiveMarked;
     }
 
+    boolean isIntervalLogged() {
+        return interval.isLogged();
+    }
+
+    /** @throws IllegalArgumentException if {@link #applyEntry} would reject {@code entry}, or cannot read it */
+    void checkEntry(byte[] bytes) {
+        ReadingsEntry entry;
+        try {
+            entry = ReadingsEntry.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("The entry is no ReadingsEntry", e);
+        }
+        ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
+        checkArgument(
+                entry.getCommandCase() != ReadingsEntry.CommandCase.COMMAND_NOT_SET, "The entry has no known command");
+        validator.checkEntry(entry);
+    }
+
     StoredSeries getDeviceSeries() {
         return devices;
     }
@@ -239,6 +267,20 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         synchronized (correctionsByRequestId) {
             return List.copyOf(correctionsByRequestId.values());
         }
+    }
+
+    /** Proposers check their entries, so none that is rejected here has been acknowledged. */
+    private byte[] rejectEntry(long index, ReadingsEntry entry, IllegalArgumentException defect) {
+        if (defect instanceof EntryValidator.OffGridException offGrid && !entry.hasStagePremises()) {
+            interval.recordOffGridEntry(offGrid.intervalSeconds);
+        }
+        LOG.error("Rejecting the readings log entry at index={}: {}", index, defect.getMessage());
+        return entry.hasResult()
+                ? ResultEntryOutcome.newBuilder()
+                        .setRejection(String.valueOf(defect.getMessage()))
+                        .build()
+                        .toByteArray()
+                : NO_RESULT;
     }
 
     /** A repeated request must not undo a later correction. */

@@ -30,6 +30,7 @@ import java.util.List;
 /** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
     private static final Duration RETENTION_PERIOD = Duration.ofMinutes(30);
+    private static final Duration ADMISSION_PERIOD = Duration.ofSeconds(20);
     private static final Duration ARCHIVING_PERIOD = Duration.ofMinutes(1);
     private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(1);
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(30);
@@ -114,7 +115,11 @@ public final class RegionReadings implements AutoCloseable {
                         control,
                         plane -> plane.getState().getRegistry().getDeviceCount());
         uploads = UploadPipeline.startPipeline(
-                context, control, log::appendEntry, stateMachine.getOutbox()::getSizeBytes, tasks);
+                context,
+                control,
+                new ReadingAdmission(log, stateMachine),
+                stateMachine.getOutbox()::getSizeBytes,
+                tasks);
 
         context.metrics()
                 .gauge("gridshed.readings.outbox.bytes", stateMachine.getOutbox(), ReadingOutbox::getSizeBytes);
@@ -133,6 +138,10 @@ public final class RegionReadings implements AutoCloseable {
                 "readings-retention",
                 RETENTION_PERIOD,
                 () -> proposeExpiry(control, readings.log, readings.uploads.validator()));
+        readings.tasks.repeatTask(
+                "readings-admission",
+                ADMISSION_PERIOD,
+                new ReadingAdmission(readings.log, readings.stateMachine)::maintainLog);
         context.liveConfig().forEachRegion(region -> readings.startForwarder(context, region));
         readings.storeReaders.repeatTask("readings-archiving", ARCHIVING_PERIOD, readings::archivePartitions);
         readings.tasks.repeatTask(
@@ -144,7 +153,7 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     public ReadingSink getSink() {
-        return uploads.routingSink();
+        return new IntervalGuardedSink(uploads.routingSink(), stateMachine::isIntervalLogged);
     }
 
     public RegisterStore createRegisterStore() {
@@ -171,7 +180,7 @@ public final class RegionReadings implements AutoCloseable {
                 new PremisesService(control::isClockValid, uploads.validator(), log, stateMachine),
                 meters,
                 new ForwardedReadingService(control, uploads.localSink(), log),
-                new UploadRelayService(log, stateMachine.getOutbox()));
+                new UploadRelayService(log, stateMachine));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.gridshed.region.readings;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -38,7 +36,7 @@ final class StoredSeries {
         changes = new ChangeIndex(grid);
     }
 
-    /** Returns the intervals that have readings in {@code batch}. */
+    /** Returns the intervals that have readings in {@code batch}, which has passed the {@link EntryValidator}. */
     @CanIgnoreReturnValue
     RangeSet<Long> storeBatch(LoggedBatch batch) {
         RangeSet<Long> intervals = TreeRangeSet.create();
@@ -48,11 +46,6 @@ final class StoredSeries {
         ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
             cursor.openChunk(bytes, offset, length);
             long firstInterval = grid.getInterval(cursor.getFirstIntervalStartMillis());
-            checkArgument(
-                    grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),
-                    "The log has readings of intervalSeconds=%s, but reading_interval_s=%s",
-                    cursor.getIntervalSeconds(),
-                    grid.getIntervalSeconds());
             if (addedRanges.add(firstInterval << Short.SIZE | cursor.getReadingCount())) {
                 intervals.add(Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount()));
             }

@@ -6,6 +6,7 @@ import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.SettingMismatchException;
 import io.gridshed.server.readings.proto.RelayReply;
 import io.gridshed.server.readings.proto.RelayRequest;
 import io.gridshed.server.readings.proto.UploadRelayServiceGrpc;
@@ -20,18 +21,25 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class UploadRelay implements AutoCloseable {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
+    private static final Duration INTERVAL_QUERY_PERIOD = Duration.ofSeconds(1);
     private static final Duration OUTBOX_REFRESH_PERIOD = Duration.ofSeconds(5);
 
     private final TaskRunner tasks;
     private final SiteCaller voters;
     private final ReadingSink sink;
+    private final NodeContext context;
     private volatile long outboxSizeBytes;
+    private volatile boolean isIntervalConfirmed;
 
     public UploadRelay(NodeContext context, ControlPlane control) {
+        this.context = context;
         tasks = context.createTaskRunner();
         voters = context.channels().getSiteClient(context.node().site());
-        sink = UploadPipeline.startPipeline(context, control, this::relayEntry, () -> outboxSizeBytes, tasks)
-                .routingSink();
+        sink = new IntervalGuardedSink(
+                UploadPipeline.startPipeline(context, control, this::relayEntry, () -> outboxSizeBytes, tasks)
+                        .routingSink(),
+                () -> isIntervalConfirmed);
+        tasks.repeatTask("readings-interval", INTERVAL_QUERY_PERIOD, this::confirmInterval);
         tasks.repeatTask("readings-outbox-size", OUTBOX_REFRESH_PERIOD, this::refreshOutboxSize);
     }
 
@@ -52,6 +60,24 @@ public final class UploadRelay implements AutoCloseable {
     private void refreshOutboxSize() {
         if (outboxSizeBytes > 0) {
             var _ = relayEntry(new byte[0]);
+        }
+    }
+
+    /** Stops a node whose interval differs from its site's. Commands do not wait for that answer, and voters check each entry. */
+    private void confirmInterval() {
+        if (!isIntervalConfirmed) {
+            // The next period repeats a failed call.
+            int loggedSeconds = sendToReadyVoter(voters, new byte[0])
+                    .handle((reply, error) -> error == null ? reply.getIntervalSeconds() : 0)
+                    .join();
+            try {
+                if (loggedSeconds > 0) {
+                    LoggedInterval.checkInterval(context.config().readingIntervalS(), loggedSeconds);
+                    isIntervalConfirmed = true;
+                }
+            } catch (SettingMismatchException e) {
+                context.runtime().haltNode(e);
+            }
         }
     }
 

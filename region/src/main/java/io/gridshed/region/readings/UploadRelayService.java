@@ -1,7 +1,6 @@
 package io.gridshed.region.readings;
 
 import com.google.protobuf.ByteString;
-import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.readings.proto.RelayReply;
@@ -13,11 +12,13 @@ import io.grpc.stub.StreamObserver;
 /** Commits the entries of a non-voter's {@link UploadRelay}. Calls block; they run on virtual threads. */
 final class UploadRelayService extends UploadRelayServiceGrpc.UploadRelayServiceImplBase {
     private final ReplicatedLog log;
-    private final ReadingOutbox outbox;
+    private final ReadingsStateMachine state;
+    private final ReadingAdmission admission;
 
-    UploadRelayService(ReplicatedLog log, ReadingOutbox outbox) {
+    UploadRelayService(ReplicatedLog log, ReadingsStateMachine state) {
         this.log = log;
-        this.outbox = outbox;
+        this.state = state;
+        admission = new ReadingAdmission(log, state);
     }
 
     @Override
@@ -26,15 +27,21 @@ final class UploadRelayService extends UploadRelayServiceGrpc.UploadRelayService
             if (!log.getStatus().isReady()) {
                 throw new LogUnavailableException("This node has not caught up with the readings log");
             }
-            var reply = RelayReply.newBuilder();
+            if (admission.isDiskLow()) {
+                throw new LogUnavailableException(ReadingAdmission.LOW_DISK_MESSAGE);
+            }
+            admission.logInterval().join();
+            var reply = RelayReply.newBuilder().setIntervalSeconds(state.getIntervalSeconds());
             if (request.getEntry().isEmpty()) {
                 // A voter that is cut off or behind must not be selected for an entry.
                 log.readBarrier().join();
             } else {
-                reply.setResult(ByteString.copyFrom(
-                        log.appendEntry(request.getEntry().toByteArray()).join().result()));
+                byte[] entry = request.getEntry().toByteArray();
+                state.checkEntry(entry);
+                reply.setResult(
+                        ByteString.copyFrom(admission.appendEntry(entry).join().result()));
             }
-            return reply.setOutboxSizeBytes(outbox.getSizeBytes()).build();
+            return reply.setOutboxSizeBytes(state.getOutbox().getSizeBytes()).build();
         });
     }
 }

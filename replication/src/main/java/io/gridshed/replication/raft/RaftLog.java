@@ -363,6 +363,13 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void requestSnapshot() {
+        adapter.getSnapshotSchedule().requestSnapshot();
+        // A snapshot starts only with an entry.
+        var _ = sender.proposeEntry(null);
+    }
+
+    @Override
     public synchronized void close() {
         stopLog();
         synchronized (startLock) {

@@ -157,6 +157,11 @@ public final class ArchivedLog implements ReplicatedLog {
     }
 
     @Override
+    public void requestSnapshot() {
+        log.requestSnapshot();
+    }
+
+    @Override
     public void close() {
         log.close();
         service.close();

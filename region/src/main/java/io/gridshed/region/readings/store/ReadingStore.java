@@ -47,6 +47,11 @@ public interface ReadingStore extends AutoCloseable {
     /** Deletes the files whose readings are all archived, possibly later. */
     default void deleteArchivedSegments(LongUnaryOperator getArchivedIndex) {}
 
+    /** Returns whether new readings would take the space that the node needs to run and to archive old ones. Any thread may call it. */
+    default boolean isDiskLow() {
+        return false;
+    }
+
     /** Blocks until every reading is in a file. Only those can be left out as archived. */
     default void flushReadings() {}
 

@@ -17,6 +17,7 @@ import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.StoredFiles;
 import io.gridshed.server.node.ThreadPriorities;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,6 +52,12 @@ public final class SegmentStore implements ReadingStore {
     public static final long DEFAULT_MEMTABLE_BYTES = 32L << 20;
 
     private static final int MAX_PENDING_FLUSH_COUNT = 2;
+
+    // The reserve covers the memtables, a merge and a snapshot of each log, which grow with the region as its disk
+    // does.
+    private static final int RESERVE_DIVISOR = 20;
+    private static final long MIN_RESERVE_BYTES = 128L << 20;
+    private static final long MAX_RESERVE_BYTES = 4L << 30;
 
     // No acknowledgement waits for either thread, so both yield to commands. Only a late flush slows the log.
     private static final int FLUSH_NICE_INCREMENT = 10;
@@ -227,6 +234,13 @@ public final class SegmentStore implements ReadingStore {
         } finally {
             viewLock.readLock().unlock();
         }
+    }
+
+    @Override
+    public boolean isDiskLow() {
+        File disk = directory.toFile();
+        return disk.getUsableSpace()
+                < Math.clamp(disk.getTotalSpace() / RESERVE_DIVISOR, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
     }
 
     @Override
