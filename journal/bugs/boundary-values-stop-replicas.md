@@ -13,7 +13,7 @@ I found no request that produces one of them, since the proposers check first. A
 
 ## Fix
 
-`CenterInputs` turns such an entry into a refusal, and `RegionInputs` rejects the others, before anything changes. Entries of version 5 reach the center's state unchecked, as they did.
+`CenterInputs` turns such an entry into a refusal, and `RegionInputs` rejects the others, before anything changes. My first version exempted older entries by their format version, which the architecture test forbids. It was also needless: no proposer wrote such an entry.
 
 Catching every exception of `apply` was the alternative. The state would then be changed in part, and a replica that started from a snapshot of it need not continue as the others do.
 

@@ -23,13 +23,10 @@ import java.util.Optional;
 public final class CenterInputs {
     private CenterInputs() {}
 
-    /** Applies {@code proposed}, with a refusal in place of each invalid part. Entries of version 5 apply as they did. */
+    /** Applies {@code proposed}, with a refusal in place of each invalid part. No release has applied such a part. */
     public static byte[] applyEntry(CenterState state, CenterEntry proposed) {
-        if (proposed.getFormatVersion() != CenterState.FORMAT.currentVersion()) {
-            return state.applyEntry(proposed);
-        }
         CenterEntry entry = proposed.toBuilder()
-                .setTimeMillis(Math.clamp(proposed.getTimeMillis(), 0, RegionInputs.MAX_TIME_MILLIS))
+                .setTimeMillis(Math.max(0, proposed.getTimeMillis()))
                 .build();
         return switch (entry.getContentCase()) {
             case REQUEST ->

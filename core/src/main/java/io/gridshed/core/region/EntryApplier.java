@@ -1,7 +1,5 @@
 package io.gridshed.core.region;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.format.Bitmaps;
@@ -29,10 +27,7 @@ record EntryApplier(RegionData data) {
 
             if (entry.hasFragment()) {
                 Optional<ByteString> content = data.fragments.addFragment(entry.getFragment(), context.timeMillis());
-                assembledEntry = content.isPresent() ? ControlEntry.parseFrom(content.get()) : null;
-                checkArgument(
-                        assembledEntry == null || assembledEntry.getFormatVersion() == entry.getFormatVersion(),
-                        "The fragments have another format_version than their content");
+                assembledEntry = content.isPresent() ? parseFragments(content.get()) : null;
             }
         } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
             return context.createRejection(Rejection.REJECTION_INVALID, String.valueOf(exception.getMessage()));
@@ -84,6 +79,17 @@ record EntryApplier(RegionData data) {
             case FRAGMENT -> assembledEntry == null ? success : applyEntry(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };
+    }
+
+    /** The fragments' own version is readable, so an unreadable one of their content is a defect and no newer release. */
+    private static ControlEntry parseFragments(ByteString content) throws InvalidProtocolBufferException {
+        ControlEntry assembledEntry = ControlEntry.parseFrom(content);
+        try {
+            RegionStateMachine.FORMAT.checkVersion(assembledEntry.getFormatVersion());
+        } catch (IllegalStateException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+        return assembledEntry;
     }
 
     private void advanceTime(EntryContext context, AdvanceTimeEntry advance) {
