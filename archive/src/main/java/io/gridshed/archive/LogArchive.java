@@ -8,6 +8,7 @@ import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.archive.proto.ArchiveRecord;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -79,7 +80,8 @@ public final class LogArchive {
         List<Long> sequences = listSequences(0);
         return sequences.isEmpty()
                 ? Optional.empty()
-                : Optional.of(store.readCreationTime(formatRecordKey(sequences.getLast())));
+                : Optional.of(store.readCreationTime(formatRecordKey(sequences.getLast()))
+                        .truncatedTo(ChronoUnit.MILLIS));
     }
 
     /** @param known the head that the caller has last seen, which shortens the listing */

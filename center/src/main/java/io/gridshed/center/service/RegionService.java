@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import com.google.common.collect.ImmutableMap;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
@@ -21,6 +22,7 @@ import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -128,11 +130,7 @@ public final class RegionService {
                 if (status.getLastLocalActionSequence() > mergedSequence) {
                     cell.addAllUnmergedCancels(link.fetchLocalCancels(mergedSequence));
                 }
-                listedResults.stream()
-                        .sorted(Comparator.comparing(RegionalManifest::publishedAt)
-                                .reversed())
-                        .limit(MAX_LISTED_RESULT_COUNT)
-                        .forEach(manifest -> cell.putListedResultVersions(manifest.eventId(), manifest.version()));
+                cell.putAllListedResultVersions(selectListedVersions(listedResults));
             } else {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT,
@@ -141,6 +139,13 @@ public final class RegionService {
             }
         });
         return runner.awaitDelivery(decision, settings.exemptionTimeout());
+    }
+
+    static Map<String, Integer> selectListedVersions(List<RegionalManifest> listedResults) {
+        return listedResults.stream()
+                .sorted(Comparator.comparing(RegionalManifest::publishedAt).reversed())
+                .limit(MAX_LISTED_RESULT_COUNT)
+                .collect(ImmutableMap.toImmutableMap(RegionalManifest::eventId, RegionalManifest::version));
     }
 
     /** Returns the unfinished events that the cell has open or lacks. Its restore has cancelled the others. */

@@ -46,11 +46,9 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
                 checkChange(context.config().withTopology(current.topology()), topology);
             }
             Checks.checkInput(topology.version() > 0, "version must be positive");
-            // A backup's log can be older than the configuration, whose nodes its restore has made members.
-            Topology configured = context.config().getTopology();
-            LoggedTopology base =
-                    current.topology().version() < configured.version() ? current.createSuccessor(configured) : current;
-            request.setPutTopology(base.createSuccessor(topology).toRecord());
+            request.setPutTopology(current.catchUpWith(context.config().getTopology())
+                    .createSuccessor(topology)
+                    .toRecord());
         });
         context.liveConfig().applyTopology(topology, context.node());
         return runner.awaitDelivery(decision, settings.deliveryTimeout());

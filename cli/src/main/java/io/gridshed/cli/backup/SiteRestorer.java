@@ -6,8 +6,10 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.archive.Archiver;
+import io.gridshed.archive.LogArchive;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.log.CenterStateMachine;
@@ -23,6 +25,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.TopologyRecord;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.region.readings.OldReadings;
@@ -31,6 +34,7 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
+import io.gridshed.server.log.LoggedTopology;
 import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.LogMigrations;
@@ -42,6 +46,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -147,16 +152,19 @@ final class SiteRestorer {
     /** Refuses an archive that a running site still writes to, which may have other hosts than this configuration's. */
     private void openArchives(Set<String> sites, ClusterArchive clusterArchive)
             throws IOException, InterruptedException {
+        long lastWriteMillis = 0;
         for (String site : sites) {
             for (LogKind log : clusterArchive.listLogs(site)) {
-                archives.put(site, log, LogRestorer.openArchive(clusterArchive.openLog(site, log)));
+                LogArchive archive = clusterArchive.openLog(site, log);
+                archives.put(site, log, LogRestorer.openArchive(archive));
+                // Either the writer's clock or the store's can be behind.
+                lastWriteMillis = Longs.max(
+                        lastWriteMillis,
+                        getArchive(site, log).getHead().getTimeMillis(),
+                        archive.findLastWriteTime().orElse(Instant.EPOCH).toEpochMilli());
                 source.checkLog(site, log, getArchive(site, log));
             }
         }
-        long lastWriteMillis = archives.values().stream()
-                .mapToLong(archive -> archive.getHead().getTimeMillis())
-                .max()
-                .orElseThrow();
         Thread.sleep(Math.clamp(
                 lastWriteMillis + SILENCE_TIMEOUT.toMillis() - SystemTimeSource.INSTANCE.getEpochMillis(),
                 0,
@@ -194,6 +202,7 @@ final class SiteRestorer {
         progress.println("Restoring " + ClusterConfig.CENTER);
         var center = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, staging.createStorage());
         long lastIndex = loadLog(ClusterConfig.CENTER, LogKind.CENTER, center);
+        checkRegionsAreConfigured(center.readState(state -> state.getPolicies().getTopology()));
         for (String region : config.getRegionNames()) {
             if (!restoredSites.contains(region)) {
                 cells.put(region, readSurvivingCell(region));
@@ -212,6 +221,18 @@ final class SiteRestorer {
             throw new IOException(e.getMessage(), e);
         }
         stageLog(ClusterConfig.CENTER, LogKind.CENTER, lastIndex, center);
+    }
+
+    /** An outdated copy of the configuration would leave an added region unfenced, and its newest changes unread. */
+    private void checkRegionsAreConfigured(TopologyRecord logged) {
+        Checks.checkInput(
+                logged.getVersion() <= config.topologyVersion()
+                        || config.getRegionNames()
+                                .containsAll(config.withTopology(LoggedTopology.parseRecord(logged)
+                                                .topology())
+                                        .getRegionNames()),
+                "cluster.yaml lacks a region of the center's topology. Copy the regions, nodes and version into it from "
+                        + logged.getJson());
     }
 
     /** The center archives a cell's epoch before the cell gets it. */

@@ -104,6 +104,15 @@ class RestoreSourceEndToEndTest {
         assertThat(cluster.runCli("device show d1").exitStatus()).isZero();
     }
 
+    @Test
+    void refusesAConfigurationThatLacksAnAddedRegion() throws IOException {
+        runCommand("region add west");
+        eraseSite("center");
+        cluster.directory.writeConfig(cluster.config);
+
+        assertThat(cluster.runCli("archive restore --site center").err()).contains("lacks a region", "west-1");
+    }
+
     private void awaitArchive() {
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> cluster.runCli("archive status").exitStatus() == 0);

@@ -18,6 +18,7 @@ import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.PolledOrigin;
 import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.feed.proto.WebhookRecord;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
@@ -406,6 +407,25 @@ class DecisionCopiesTest {
         assertThat(center.state.getApprovals().listRequests())
                 .extracting(HeldRequest::getOverrideReason)
                 .containsExactly("frequency");
+    }
+
+    @Test
+    void drillHasNoWebhook() {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setPutWebhook(WebhookRecord.newBuilder().setName("billing").setUrl("https://billing.example")));
+        center.archiveCenter();
+        center.restoreCenter();
+        assertThat(center.state.getFeed().listWebhooks()).hasSize(1);
+
+        center.state.recoverFromCells(new CenterRecovery.Inputs(
+                Map.of(),
+                Set.of(),
+                center.nowMillis + 1000,
+                /* isBackup= */ false,
+                /* hasLostRecords= */ false,
+                /* isDrill= */ true));
+
+        assertThat(center.state.getFeed().listWebhooks()).isEmpty();
     }
 
     private static OperatorRequest.Builder createHeldRequest() {

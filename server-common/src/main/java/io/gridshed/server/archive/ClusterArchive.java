@@ -1,5 +1,6 @@
 package io.gridshed.server.archive;
 
+import com.google.common.collect.Comparators;
 import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.FileArchive;
 import io.gridshed.archive.LogArchive;
@@ -56,29 +57,24 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
 
     private ArchiveStatus.Log readLogStatus(String site, LogKind log, TimeSource clock) {
         try {
-            if (!hasSecrets(site)) {
-                return new LogArchive(store, List.of(), site, log.getLogName())
-                        .findLastWriteTime()
-                        .map(time -> new ArchiveStatus.Log(
-                                site,
-                                log.getLogName(),
-                                classifyAge(time.toEpochMilli(), clock),
-                                time,
-                                null,
-                                null,
-                                null,
-                                null))
-                        .orElse(describeFailure(site, log, ArchiveStatus.State.EMPTY, null));
-            }
-            ArchiveHead head = openLog(site, log).readHead();
-            if (head.getSequence() == 0) {
+            Instant storedAt = new LogArchive(store, List.of(), site, log.getLogName())
+                    .findLastWriteTime()
+                    .orElse(null);
+            if (storedAt == null) {
                 return describeFailure(site, log, ArchiveStatus.State.EMPTY, null);
             }
+            if (!hasSecrets(site)) {
+                return new ArchiveStatus.Log(
+                        site, log.getLogName(), classifyAge(storedAt, clock), storedAt, null, null, null, null);
+            }
+            ArchiveHead head = openLog(site, log).readHead();
+            // The writer's clock can be ahead, and a copy of the archive has later objects.
+            Instant writtenAt = Comparators.min(Instant.ofEpochMilli(head.getTimeMillis()), storedAt);
             return new ArchiveStatus.Log(
                     site,
                     log.getLogName(),
-                    classifyAge(head.getTimeMillis(), clock),
-                    Instant.ofEpochMilli(head.getTimeMillis()),
+                    classifyAge(writtenAt, clock),
+                    writtenAt,
                     head.getPosition().getIndex(),
                     Instant.ofEpochMilli(head.getSnapshotMillis()),
                     head.getGeneration(),
@@ -99,8 +95,8 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
         }
     }
 
-    private static ArchiveStatus.State classifyAge(long writtenMillis, TimeSource clock) {
-        return clock.getEpochMillis() - writtenMillis <= MAX_CURRENT_AGE.toMillis()
+    private static ArchiveStatus.State classifyAge(Instant writtenAt, TimeSource clock) {
+        return clock.getEpochMillis() - writtenAt.toEpochMilli() <= MAX_CURRENT_AGE.toMillis()
                 ? ArchiveStatus.State.CURRENT
                 : ArchiveStatus.State.STALE;
     }

@@ -29,6 +29,11 @@ public record LoggedTopology(Topology topology, List<String> addedNodeIds, List<
                 .build();
     }
 
+    /** A backup's log can be older than {@code configured}, whose nodes its restore has made members. */
+    public LoggedTopology catchUpWith(Topology configured) {
+        return topology.version() < configured.version() ? createSuccessor(configured) : this;
+    }
+
     public LoggedTopology createSuccessor(Topology next) {
         List<String> previousIds = topology.nodes().stream().map(NodeConfig::id).toList();
         List<String> nextIds = next.nodes().stream().map(NodeConfig::id).toList();
