@@ -85,7 +85,9 @@ final class ReleaseFixture {
         for (RegionConfig region : config.regions()) {
             await().atMost(InProcessCluster.TIMEOUT)
                     .until(
-                            () -> runCli("region rebuild --old-nodes-retired --exemptions-reconciled", region.name()),
+                            () -> runCli(
+                                    "region rebuild --old-nodes-retired --exemptions-reconciled --scheduled-events keep",
+                                    region.name()),
                             output -> output.exitStatus() == 0);
         }
         cluster.awaitRegions();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,8 +24,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release stored opens whole, and gives the answers that the release gave. */
 @ParameterizedClass
-@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c"})
+@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a"})
 class ReleasedDataTest {
+    /** Confirmations are not stored, and a status has the present measurement only while it is fresh. Its logged ones are under {@code rebound}. */
+    private static final Pattern LIVE_FIELD = Pattern.compile(
+            ".*/unconfirmed_release_count"
+                    + "|/v1/events/\\w+#(/regions/\\d+)?/(measured_mw|margin_mw|unobserved_mw|estimated_mw|settling_mw|silent_fraction|measurement_age_ms)");
+
     @Parameter
     String release;
 
@@ -153,7 +159,7 @@ class ReleasedDataTest {
             for (int index = 0; index < expected.size(); index++) {
                 assertContains(actual.path(index), expected.get(index), pointer + "/" + index);
             }
-        } else if (!pointer.endsWith("/unconfirmed_release_count")) { // Confirmations are not stored.
+        } else if (!LIVE_FIELD.matcher(pointer).matches()) {
             assertThat(actual).as(pointer).isEqualTo(expected);
         }
     }
