@@ -69,9 +69,10 @@ def check_changes(history: History) -> None:
                         event_id,
                         device_id,
                     )
+            # A region that lacks a pending cancel does start the event.
             cancel_time = min(
                 (
-                    request.commit_time
+                    request.acknowledgement_time
                     for request in history.requests["cancel"]
                     if request.subject_id == event_id and request.site == "center"
                 ),

@@ -1,6 +1,10 @@
 package io.gridshed.center.service;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.ProblemType;
@@ -9,6 +13,8 @@ import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.protocol.message.DeviceType;
@@ -19,8 +25,11 @@ import io.gridshed.server.registry.RegistryReader;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a customer's app may do for one home. Nothing here reads or removes an exemption. */
@@ -79,17 +88,52 @@ public record CustomerService(CenterReplica replica, RegistryReader registry, Ex
     }
 
     private HomeEvents listEvents(String homeId) {
-        List<DeviceDetails> devices = listDeviceIds(homeId).stream()
+        Map<String, RangeSet<Long>> memberships = findMemberships(homeId);
+        List<DeviceDetails> devices = memberships.keySet().stream()
                 .gather(Gatherers.mapConcurrent(MAX_HOME_DEVICE_COUNT, registry::getDevice))
                 .toList();
         return new HomeEvents(
                 devices.stream()
-                        .flatMap(device -> listParticipations(device).stream())
+                        .flatMap(device -> listParticipations(device).stream()
+                                .flatMap(participation -> clipParticipation(
+                                        participation, requireNonNull(memberships.get(device.deviceId())))))
                         .sorted(Comparator.comparing(Participation::start).reversed())
                         .toList(),
                 devices.stream()
                         .allMatch(device -> device.live() != null
                                 && device.live().missingHistoryRegions().isEmpty()));
+    }
+
+    /** Returns, by device that is still enrolled, the times at which it was in the home. */
+    private Map<String, RangeSet<Long>> findMemberships(String homeId) {
+        var _ = listDeviceIds(homeId);
+        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
+        Map<String, RangeSet<Long>> memberships = new LinkedHashMap<>();
+        replica.readState(CenterState::getHomeHistory).findMemberships(homeId).forEach((index, times) -> {
+            if (!directory.getFinalRegion(index).isEmpty()) {
+                memberships.put(directory.getDeviceId(index), times);
+            }
+        });
+        return memberships;
+    }
+
+    /** Returns the parts of {@code participation} within {@code times}. The rest is another household's. */
+    private static Stream<Participation> clipParticipation(Participation participation, RangeSet<Long> times) {
+        long startMillis = participation.start().toEpochMilli();
+        Instant end = participation.end();
+        return times
+                .subRangeSet(
+                        end == null
+                                ? Range.atLeast(startMillis)
+                                : Range.closedOpen(startMillis, Math.max(startMillis, end.toEpochMilli())))
+                .asRanges()
+                .stream()
+                .map(part -> new Participation(
+                        participation.eventId(),
+                        participation.deviceId(),
+                        participation.deviceType(),
+                        Instant.ofEpochMilli(part.lowerEndpoint()),
+                        part.hasUpperBound() ? Instant.ofEpochMilli(part.upperEndpoint()) : null));
     }
 
     /** Joins the successive curtail commands of one event. A curtailment that was released before its start is left out. */

@@ -21,13 +21,17 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.FeedTable;
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.feed.proto.Audience;
 import io.gridshed.core.feed.proto.ChangeRecord;
 import io.gridshed.core.feed.proto.EventNotice;
 import io.gridshed.core.feed.proto.FeedEntry;
@@ -90,6 +94,10 @@ class ChangeFeedTest {
                         .setRequestId("south")
                         .setRegion("south")
                         .addDevices(DeviceRecord.newBuilder().setDeviceId("s"))));
+        for (String region : List.of("north", "south")) {
+            replica.appendEntry(CenterEntry.newBuilder()
+                    .setRegisterCell(CellIdentity.newBuilder().setRegion(region).setCellId(region)));
+        }
         await().until(replica::isLeader);
     }
 
@@ -99,10 +107,68 @@ class ChangeFeedTest {
         publisher.publishEventChanges();
         submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+        confirmEvents("north", "south");
         publisher.publishEventChanges();
         publisher.publishEventChanges();
 
         assertThat(summarizeChanges(readFeed())).containsExactly("EVENT_SCHEDULED 2501", "EVENT_CANCELLED 2501");
+    }
+
+    @Test
+    void announcesACancelToARegionsHomesOnlyOnceItHasConfirmed() {
+        createEvent("E1", nowMillis + HOUR_MILLIS);
+        publisher.publishEventChanges();
+        submitRequest(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+        confirmEvents("south");
+        publisher.publishEventChanges();
+        assertThat(summarizeChanges(readFeed())).containsExactly("EVENT_SCHEDULED 2501", "EVENT_CANCELLED 1");
+
+        publishTwice(getEvent("E1"), nowMillis + HOUR_MILLIS);
+        confirmEvents("north");
+        publisher.publishEventChanges();
+
+        assertThat(summarizeChanges(readFeed()))
+                .containsExactly(
+                        "EVENT_SCHEDULED 2501", "EVENT_CANCELLED 1", "EVENT_STARTED 2500", "EVENT_CANCELLED 2500");
+        assertThat(feed.listOpenNotices()).isEmpty();
+    }
+
+    @Test
+    void keepsTheEndOfARegionThatLacksAnEarlierOne() {
+        createEvent("E1", nowMillis);
+        publisher.publishEventChanges();
+        submitRequest(OperatorRequest.newBuilder()
+                .setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setEndMillis(nowMillis + HOUR_MILLIS / 2)));
+        confirmEvents("south");
+        publishTwice(getEvent("E1"), nowMillis + HOUR_MILLIS / 2);
+        assertThat(summarizeChanges(readFeed()))
+                .containsExactly("EVENT_SCHEDULED 2501", "EVENT_STARTED 2501", "EVENT_RESCHEDULED 1", "EVENT_ENDED 1");
+
+        publishTwice(getEvent("E1"), nowMillis + HOUR_MILLIS);
+
+        assertThat(summarizeChanges(readFeed())).hasSize(5).endsWith("EVENT_ENDED 2500");
+    }
+
+    @Test
+    void continuesANoticeOfFormatVersion5() {
+        EventRecord event = createEvent("E1", nowMillis);
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setFeedEntry(FeedEntry.newBuilder()
+                        .setNotice(EventNotice.newBuilder()
+                                .setEventNumber(event.getEventNumber())
+                                .setEventId("E1")
+                                .setRevision(1)
+                                .setStartMillis(event.getStartMillis())
+                                .setEndMillis(event.getEndMillis())
+                                .setAudience(Audience.newBuilder()
+                                        .addRegions("north")
+                                        .addRegions("south"))
+                                .setHasStarted(true))));
+
+        publishTwice(event, event.getEndMillis());
+
+        assertThat(summarizeChanges(readFeed())).containsExactly("EVENT_ENDED 2501");
     }
 
     @Test
@@ -228,7 +294,24 @@ class ChangeFeedTest {
                                 .setTargetWatts(1000)
                                 .setStartMillis(startMillis)
                                 .setEndMillis(startMillis + HOUR_MILLIS))));
+        confirmEvents("north", "south");
+        return getEvent(eventId);
+    }
+
+    private EventRecord getEvent(String eventId) {
         return replica.readState(state -> state.getEvents().findEvent(eventId)).orElseThrow();
+    }
+
+    private void confirmEvents(String... regions) {
+        replica.readState(state -> state.getEvents().listDeliveries()).stream()
+                .filter(delivery -> List.of(regions).contains(delivery.region()))
+                .forEach(delivery -> replica.appendEntry(CenterEntry.newBuilder()
+                        .setEventDelivered(EventDelivered.newBuilder()
+                                .setEventId(delivery.spec().getEventId())
+                                .setRegion(delivery.region())
+                                .setCellId(delivery.region())
+                                .setDeliveredRevision(delivery.spec().getRevision())
+                                .setAppliedRevision(delivery.spec().getRevision()))));
     }
 
     private void submitRequest(OperatorRequest.Builder request) {
@@ -238,8 +321,11 @@ class ChangeFeedTest {
 
     /** A deposed leader and its successor can both append the same comparison. */
     private void publishTwice(EventRecord event, long timeMillis) {
-        FeedEntry entry = ChangePublisher.compareEvent(
-                Iterables.getOnlyElement(feed.listOpenNotices(), EventNotice.getDefaultInstance()), event, timeMillis);
+        FeedEntry entry = EventChanges.compareEvent(
+                        Iterables.getOnlyElement(feed.listOpenNotices(), EventNotice.getDefaultInstance()),
+                        event,
+                        timeMillis)
+                .orElseThrow();
         replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));
         replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));
     }

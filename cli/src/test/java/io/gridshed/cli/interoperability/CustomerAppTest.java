@@ -73,6 +73,16 @@ class CustomerAppTest {
             readJson(home + "/opt-outs/" + ownId, "-XDELETE", "-HIdempotency-Key: undo");
             assertThat(cluster.runForJson("exemption list").findValuesAsText("exemption_id"))
                     .containsExactly(medicalId, operatorsId);
+
+            JsonNode formerEvents = readJson(home + "/events");
+            cluster.runForJson("device import", Files.writeString(directory.resolve("moved.csv"), """
+                    device_id,region,device_type,rated_kw,home_id
+                    %s,north,water_heater,4.5,h3
+                    d3,north,water_heater,4.5,%s
+                    """.formatted(
+                            formerEvents.at("/items/0/device_id").asText(), homeId)));
+            assertThat(readJson("/v1/homes/h3/events").get("items")).isEmpty();
+            assertThat(readJson(home + "/events").get("items")).isEqualTo(formerEvents.get("items"));
         }
     }
 
