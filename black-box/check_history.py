@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Checks a history of run_load.py against the promises, from what clients sent and received alone.
 
-Exits with 1 on a violation, and with 2 if the history is incomplete. A check whose name starts with "note" fails no run.
+Exits with 1 on a violation, and with 2 if the history is incomplete or a main check has no case.
+A check whose name starts with "note" fails no run.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import sys
 from pathlib import Path
 
 from access_checks import check_sign_on
+from case_coverage import list_checks_without_cases
 from command_checks import check_events, check_hard_ends, check_redirects, check_sequence_numbers
 from dispatch_checks import check_assignments, check_live_status, check_programs
 from equipment_checks import check_equipment_commands, check_equipment_readings, check_equipment_releases
@@ -74,7 +76,10 @@ def check_directory(directory: Path, max_printed_count: int = 2) -> int:
         print(f"{'VIOLATED' if violations else 'held':8} {len(violations):5} of {case_count:6}  {name}")
         for details in violations[:max_printed_count]:
             print("    ", str(details)[:1400])
-    return int(bool(list_failed_checks(history)))
+    untested_names = list_checks_without_cases(history)
+    for name in untested_names:
+        print(f"no case: {name}")
+    return 1 if list_failed_checks(history) else 2 if untested_names else 0
 
 
 if __name__ == "__main__":

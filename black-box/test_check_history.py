@@ -4,14 +4,16 @@ testdata/history.jsonl.gz was recorded with: run_load.py --center-count 1 --vote
 --hot-device-count 6 --duration-s 70 --request-rate 1.5 --no-faults --seed 3
 """
 
+import contextlib
 import copy
 import gzip
+import io
 import json
 import tempfile
 import unittest
 from pathlib import Path
 
-from check_history import check_history, list_failed_checks
+from check_history import check_directory, check_history, list_failed_checks
 from history import Json, get_site, is_curtailment
 from server_cluster import format_time
 
@@ -25,6 +27,11 @@ class CheckHistoryTest(unittest.TestCase):
         with tempfile.TemporaryDirectory() as directory:
             Path(directory, "history.jsonl").write_text("".join(json.dumps(entry) + "\n" for entry in self.entries))
             return list_failed_checks(check_history(Path(directory)))
+
+    def get_exit_status(self) -> int:
+        with tempfile.TemporaryDirectory() as directory, contextlib.redirect_stdout(io.StringIO()):
+            Path(directory, "history.jsonl").write_text("".join(json.dumps(entry) + "\n" for entry in self.entries))
+            return check_directory(Path(directory))
 
     def list_acknowledged(self, operation: str) -> list[Json]:
         return [
@@ -99,6 +106,11 @@ class CheckHistoryTest(unittest.TestCase):
         for create in self.list_acknowledged("create"):
             create["response"]["refused_regions"] = [get_site(self.list_curtailments()[0])]
         self.assertEqual(self.list_failures(), ["P10 no command in a refused region"])
+
+    def test_fails_a_main_check_without_cases_if_the_run_has_its_workload(self) -> None:
+        self.assertEqual(self.get_exit_status(), 0)
+        self.entries[0]["options"]["extensions"] = ["sign_on"]
+        self.assertEqual(self.get_exit_status(), 2)
 
     def test_refuses_a_history_without_the_final_reads(self) -> None:
         self.entries = [entry for entry in self.entries if entry["kind"] != "final"]
