@@ -39,7 +39,9 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** The center's services and reconciler on an in-memory log, connected by RPC to the state machines of two regions. */
 final class RegistryCluster implements Closeable {
@@ -50,6 +52,7 @@ final class RegistryCluster implements Closeable {
 
     final StateMachineRegion north = new StateMachineRegion();
     final StateMachineRegion south = new StateMachineRegion();
+    final List<BooleanSupplier> leaderHealthChecks = new CopyOnWriteArrayList<>();
     final CenterReplica replica;
     final CenterServices services;
     /** The same state, with timeouts for requests that are expected to stay pending. */
@@ -70,7 +73,13 @@ final class RegistryCluster implements Closeable {
                 RpcServer.startServer(config.getNode("south-1"), directory.getSecrets(), List.of(south))::close);
         context = NodeContext.openContext(directory, "center-1");
         closer.register(context::close);
-        replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), REGIONS);
+        ReplicatedLog observedLog = Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
+            if (method.getName().equals("addLeaderHealthCheck")) {
+                leaderHealthChecks.add((BooleanSupplier) arguments[1]);
+            }
+            return method.invoke(log, arguments);
+        });
+        replica = CenterReplica.createReplica(stateMachine, observedLog, context.timeSource(), REGIONS);
         closer.register(Reconciler.startReconciler(
                 context,
                 new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -64,6 +65,11 @@ public final class CenterReplica {
     /** Leadership only decides which node delivers. Two nodes that deliver at once do no harm. */
     public boolean isLeader() {
         return isLeader;
+    }
+
+    /** See {@link ReplicatedLog#addLeaderHealthCheck}. */
+    public void addLeaderHealthCheck(String name, BooleanSupplier isHealthy) {
+        log.addLeaderHealthCheck(name, isHealthy);
     }
 
     public LogStatus getLogStatus() {

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 final class ForeignKeys {
     private final DeviceKeyDeriver centerDeriver;
     private final Supplier<DeviceKeyDeriver> regionDeriver;
+    private volatile boolean lacksSecret;
 
     ForeignKeys(NodeContext context, String region) {
         List<Secret> secrets = context.secrets().readDeviceSecrets();
@@ -57,8 +58,14 @@ final class ForeignKeys {
         return Stream.concat(enrolledKeys, otherKeys).toList();
     }
 
+    /** Returns whether another center node has issued a key of a secret that this process has not read. Any thread may call it. */
+    boolean lacksSecret() {
+        return lacksSecret;
+    }
+
     private DeviceKey deriveKey(String deviceId, int keyGeneration) {
         if (!centerDeriver.hasSecret(keyGeneration)) {
+            lacksSecret = true;
             throw new IllegalStateException("This node lacks the secret of key_generation=" + keyGeneration
                     + ". Install its bundle, and restart it.");
         }

@@ -90,6 +90,8 @@ final class OutboxDeliverer {
         this.link = link;
         this.supervisor = supervisor;
         this.foreignKeys = foreignKeys;
+        // During the rolling restart after a rotation, only a restarted node can deliver what it has enrolled.
+        replica.addLeaderHealthCheck("device-secret-" + link.getRegion(), () -> !foreignKeys.lacksSecret());
     }
 
     /** Waits for items and delivers them until the outbox is empty. After a failure, the next call starts at its head. */
@@ -144,11 +146,15 @@ final class OutboxDeliverer {
         if (earlyCopySequence == outbox.getLastSequence() || (waiting.isEmpty() && !canSendBatch(state, inFlight))) {
             return Optional.empty();
         }
-        long batchSequence = waiting.isPresent()
-                ? waiting.get().batch().items().getFirst().getSequence() - 1
-                : outbox.listNextBatch(link.getRegion(), getSentSequence(inFlight))
-                        .getLast()
-                        .getSequence();
+        long batchSequence = getSentSequence(inFlight);
+        if (waiting.isPresent()) {
+            batchSequence = waiting.get().batch().items().getFirst().getSequence() - 1;
+        } else if (!foreignKeys.lacksSecret()) {
+            // The next batch leaves at once.
+            batchSequence = outbox.listNextBatch(link.getRegion(), batchSequence)
+                    .getLast()
+                    .getSequence();
+        }
         List<OutboxItem> items = outbox.listUrgentItems(link.getRegion(), Math.max(earlyCopySequence, batchSequence));
         earlyCopySequence =
                 items.isEmpty() ? outbox.getLastSequence() : items.getLast().getSequence();
