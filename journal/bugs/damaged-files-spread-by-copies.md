@@ -47,5 +47,6 @@ A file that is written anew for a snapshot has no checksum until the manifest or
 
 ## Tests
 
+`CorruptFileTest` flips a bit in each kind of file, on a leader and on a follower, before a snapshot, an export, a refill and an upload.
 `RecordStorageTest` flips a bit in every byte of a `MANIFEST`, a table file and a blob file. `SegmentStoreTest.everyFlippedBitOfAnOpenSegmentIsReportedOrChangesNoAnswer`,
 and in `PartitionArchiverTest` `stopsInsteadOfArchivingACorruptSegment`, `uploadAndVerificationFindAFlippedBitInEveryByte` and `reportsDamageThatAReadFindsAlsoOnAFollower`.

@@ -21,3 +21,5 @@ Up to 5% of the disk, between 128 MiB and 4 GiB, holds no readings. A disk that 
 ## Test
 
 `ReadingAdmissionTest.takesNoReadingsAndWritesSnapshotsWhileTheDiskIsLow`.
+
+On real processes with 12 MiB above the reserve, imports were refused, no voter stopped, and 80 s after a restart with `retention_days: 3` the segments were gone and an import was acknowledged (one run).
