@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jctools.queues.MpscArrayQueue;
@@ -73,6 +74,7 @@ public final class ControlLog implements ControlPlane {
     private final SendWindowAdjuster sendWindow;
     private final SequenceGate sequenceGate;
     private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
+    private volatile BooleanSupplier isRetired = () -> false;
     private CompletableFuture<?> optOutAppend = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> sendWindowAppend = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> timeAppend = CompletableFuture.completedFuture(null);
@@ -109,7 +111,12 @@ public final class ControlLog implements ControlPlane {
 
     @Override
     public boolean isClockValid() {
-        return clock.isValid(state.getLoggedTimeMillis());
+        return clock.isValid(state.getLoggedTimeMillis()) && !isRetired.getAsBoolean();
+    }
+
+    /** A replaced node gets no further clock samples, so its time counts as invalid at once, and it serves nothing. */
+    void setRetirementCheck(BooleanSupplier check) {
+        isRetired = check;
     }
 
     @Override

@@ -64,6 +64,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         var clock =
                 new RegionClock(context.timeSource(), voterCount, context.node().isVoter());
         control = new ControlLog(log, state, clock, observations, context.timeSource());
+        control.setRetirementCheck(context.liveConfig()::isRetired);
         synchronizer = new ClockSynchronizer(context, clock, log, state);
         statusReader = new StatusReader(context.node().id(), control, observations);
         localOperations = new LocalOperations(context.node().site(), control, statusReader);

@@ -93,7 +93,7 @@ public final class NodeRoutes {
     private static Health checkReadiness(NodeInfo node) {
         if (!node.isReady()) {
             throw ProblemType.UNAVAILABLE.createException(
-                    "The node has not caught up, knows no leader, or its log has stalled");
+                    "The node has not caught up, knows no leader, has been replaced, or its log has stalled");
         }
         return new Health("ready");
     }
@@ -111,7 +111,8 @@ public final class NodeRoutes {
                             status.term(),
                             status.appliedIndex()));
         });
-        boolean isReady = logs.values().stream().allMatch(log -> log.getStatus().canServe());
+        boolean isReady = !context.liveConfig().isRetired()
+                && logs.values().stream().allMatch(log -> log.getStatus().canServe());
         return new NodeInfo(context.node().id(), context.node().site(), isReady, replicas);
     }
 }

@@ -71,6 +71,23 @@ public final class TopologyFollower {
             }
             version = record.getVersion();
         }
+        context.liveConfig().setRetired(isRetired());
+    }
+
+    /** A removed node serves on while the listed voters are no majority without it, as when it is the only one. */
+    private boolean isRetired() {
+        List<String> removedIds = logged.removedNodeIds();
+        if (!removedIds.contains(context.node().id())) {
+            return false;
+        }
+        String logName = LogKind.getKinds(context.node()).getFirst().getLogName();
+        List<LogPeer> voters = Objects.requireNonNull(logs.get(logName)).getStatus().members().stream()
+                .filter(LogPeer::isVoter)
+                .toList();
+        return voters.stream()
+                        .filter(voter -> !removedIds.contains(voter.nodeId()))
+                        .count()
+                > voters.size() / 2;
     }
 
     /** A replaced voter keeps its vote until every added node runs. */

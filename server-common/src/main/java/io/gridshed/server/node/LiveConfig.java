@@ -37,6 +37,7 @@ public final class LiveConfig {
 
     private final List<Consumer<ClusterConfig>> listeners = new ArrayList<>();
     private volatile ClusterConfig config;
+    private volatile boolean isRetired;
 
     /** Creates a configuration that has no files. */
     public LiveConfig(ClusterConfig config) {
@@ -60,6 +61,15 @@ public final class LiveConfig {
 
     public ClusterConfig getConfig() {
         return config;
+    }
+
+    /** Returns whether the logged topology has removed this node, so that the other nodes refuse its calls. It may still vote. */
+    public boolean isRetired() {
+        return isRetired;
+    }
+
+    public void setRetired(boolean newValue) {
+        isRetired = newValue;
     }
 
     /** Calls {@code listener} now, and with each later configuration before {@link #getConfig} returns it. */
