@@ -4,7 +4,10 @@ import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.format.Bitmaps;
@@ -214,7 +217,7 @@ final class EventRoster {
         boolean isTreated = treated.contains(deviceIndex);
         if (history.earlierRecords.isEmpty() && history.migrated == null) {
             return new RosterMember(
-                    List.of(new Enrollment(history.present, isTreated, RosterMember.NO_INTERVALS)), false);
+                    List.of(new Enrollment(history.present, isTreated, RosterMember.NO_INTERVALS)), false, List.of());
         }
         List<Enrollment> enrollments = isTreated ? listCurtailedEnrollments(deviceIndex, history) : new ArrayList<>();
         for (EligibleSet set : eligibleSetsByPage.get(DevicePages.getFirstIndex(deviceIndex))) {
@@ -233,7 +236,29 @@ final class EventRoster {
         return new RosterMember(
                 enrollments,
                 enrollments.stream()
-                        .anyMatch(enrollment -> !enrollment.record().getHomeId().equals(selectedHomeId)));
+                        .anyMatch(enrollment -> !enrollment.record().getHomeId().equals(selectedHomeId)),
+                listAbsentIntervals(history, enrollments.getFirst().record().getHomeId()));
+    }
+
+    private List<IntervalRange> listAbsentIntervals(History history, String homeId) {
+        if (history.migrated != null) {
+            return List.of();
+        }
+        int windowCount = parameters.countWindowIntervals();
+        RangeSet<Integer> absent = TreeRangeSet.create(List.of(Range.closedOpen(0, windowCount)));
+        int startOffset = 0;
+        for (EarlierRecord earlier : history.earlierRecords) {
+            long endMillis = Math.clamp(earlier.getEndMillis(), computeStartMillis(0), computeStartMillis(windowCount));
+            if (earlier.getDevice().getHomeId().equals(homeId)) {
+                absent.remove(Range.closedOpen(
+                        startOffset, parameters.computeIntervalOffset(Instant.ofEpochMilli(endMillis - 1)) + 1));
+            }
+            startOffset = parameters.computeIntervalOffset(Instant.ofEpochMilli(endMillis));
+        }
+        if (history.present.getHomeId().equals(homeId)) {
+            absent.remove(Range.closedOpen(startOffset, windowCount));
+        }
+        return IntervalRange.fromRangeSet(absent);
     }
 
     /**

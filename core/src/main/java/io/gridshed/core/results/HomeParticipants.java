@@ -187,22 +187,29 @@ public final class HomeParticipants implements ParticipantPages {
                 .toList());
     }
 
-    /** Returns the intervals that the home's meter cannot measure because of a change of home. */
+    /**
+     * Returns the intervals in which all {@code devices} had left the home, whose meter another region may then credit. A control
+     * also lacks those in which a device from another home was curtailed there.
+     */
     private List<IntervalRange> listChangedIntervals(
-            String homeId, int[] selected, Int2ObjectMap<RosterMember> members) {
-        if (selected.length == 0) {
-            return homes.listJoinedIntervals(homeId);
+            String homeId, int[] devices, boolean isTreated, Int2ObjectMap<RosterMember> members) {
+        RangeSet<Integer> excluded = TreeRangeSet.create(List.of(Range.all()));
+        for (int deviceIndex : devices) {
+            RosterMember member = members.get(deviceIndex);
+            RangeSet<Integer> absent = IntervalRange.toRangeSet(member.absentIntervals());
+            absent.addAll(IntervalRange.toRangeSet(member.listOtherHomes().stream()
+                    .filter(other -> !other.homeId().equals(homeId))
+                    .map(OtherHome::intervals)
+                    .toList()));
+            excluded.removeAll(absent.complement());
         }
-        RangeSet<Integer> vacant = TreeRangeSet.create(List.of(Range.all()));
-        for (int deviceIndex : selected) {
-            vacant.removeAll(IntervalRange.toRangeSet(members.get(deviceIndex).listOtherHomes().stream()
-                            .filter(other -> !other.homeId().equals(homeId))
-                            .map(OtherHome::intervals)
-                            .toList())
-                    .complement());
+        RangeSet<Integer> joined = IntervalRange.toRangeSet(homes.listJoinedIntervals(homeId));
+        if (isTreated) {
+            excluded.removeAll(joined);
+        } else {
+            excluded.addAll(joined);
         }
-        vacant.removeAll(IntervalRange.toRangeSet(homes.listJoinedIntervals(homeId)));
-        return IntervalRange.fromRangeSet(vacant);
+        return IntervalRange.fromRangeSet(excluded);
     }
 
     /** Returns the further homes and programs of the home's participants. The revenue meter cannot divide the shed among them. */
@@ -238,7 +245,9 @@ public final class HomeParticipants implements ParticipantPages {
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(lost, intervalShares);
         List<IntervalRange> unowned = EventParticipants.mergeRanges(Iterables.concat(
-                listUnownedIntervals(devices), listChangedIntervals(record.getHomeId(), selected, members)));
+                listUnownedIntervals(devices),
+                listChangedIntervals(
+                        record.getHomeId(), member.isTreated() ? selected : devices, member.isTreated(), members)));
         ownership.addExclusions(unowned, intervalShares);
         return new Participant(
                 member.deviceId(),

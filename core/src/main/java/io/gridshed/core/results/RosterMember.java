@@ -12,8 +12,9 @@ import java.util.function.Predicate;
  *
  * @param enrollments never empty. The row names the first, and the treated ones precede the others.
  * @param hasChangedHome whether the device's home changed between the event's first selection and the last of {@code enrollments}
+ * @param absentIntervals those of the window throughout which the device was not in the home of the first enrollment
  */
-record RosterMember(List<Enrollment> enrollments, boolean hasChangedHome) {
+record RosterMember(List<Enrollment> enrollments, boolean hasChangedHome, List<IntervalRange> absentIntervals) {
     static final IntervalRange NO_INTERVALS = new IntervalRange(0, 0);
 
     /** @param intervals those whose shed belongs to this enrollment. The first one has all that no other has. */
@@ -43,6 +44,6 @@ record RosterMember(List<Enrollment> enrollments, boolean hasChangedHome) {
         List<Enrollment> kept = enrollments.stream()
                 .filter(enrollment -> homeIdFilter.test(enrollment.record.getHomeId()))
                 .toList();
-        return kept.isEmpty() ? Optional.empty() : Optional.of(new RosterMember(kept, hasChangedHome));
+        return kept.isEmpty() ? Optional.empty() : Optional.of(new RosterMember(kept, hasChangedHome, absentIntervals));
     }
 }

@@ -495,21 +495,40 @@ class ResultParticipantsTest {
         region.enrollDevices(
                 List.of(RegionFixture.createDevice(0).setHomeId("h1").build()));
         region.addDevices("A", 0);
-        advanceTo(toMillis(100));
 
-        var homes = new HomeParticipants(
-                region.getEvent("A"),
-                List.of(),
-                region.state.getRegistry(),
-                region.createParameters("A", BaselineMethod.CONTROL_GROUP, 60),
-                List.of(),
-                _ -> List.of());
-
-        assertThat(homes.listParticipants(0, List.of()))
+        assertThat(listHomes("A"))
                 .extracting(Participant::homeId, Participant::treated, Participant::excludedIntervals)
                 .containsExactly(
                         tuple("h0", true, List.of(new IntervalRange(4, 10))),
                         tuple("h1", false, List.of(new IntervalRange(4, 10))));
+    }
+
+    /** Another region can have the home's other devices, and then credits its whole meter. */
+    @Test
+    void creditsARevenueMeterOnlyUntilTheLastDeviceLeavesItsHome() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        startSurveyedEvent("A", 4, 0, 1);
+        for (int deviceIndex : List.of(0, 1)) {
+            advanceTo(toMillis(2 + 3 * deviceIndex) + 1);
+            region.enrollDevices(List.of(
+                    RegionFixture.createDevice(deviceIndex).setHomeId("second").build()));
+        }
+
+        assertThat(listHomes("A"))
+                .extracting(Participant::homeId, Participant::excludedIntervals)
+                .containsExactly(tuple("h0", List.of(new IntervalRange(6, 10))), tuple("h1", List.of()));
+    }
+
+    private List<Participant> listHomes(String eventId) {
+        advanceTo(toMillis(100));
+        return new HomeParticipants(
+                        region.getEvent(eventId),
+                        List.of(),
+                        region.state.getRegistry(),
+                        region.createParameters(eventId, BaselineMethod.CONTROL_GROUP, 60),
+                        List.of(),
+                        _ -> List.of())
+                .listParticipants(0, List.of());
     }
 
     private List<String> listRows(String eventId) {
