@@ -11,6 +11,8 @@ See [the roster](../event-roster.md#format-version-5).
 
 **What failed.** The first repair reserved the snapshot's field, so a snapshot of 44df8a5a with such a record could not be read.
 
+**Measured,** once each on a loaded machine. The region that 44df8a5a had stopped started in 28 s, with 55 MB of live heap. With 2M devices, 80 events and an import that renamed every feeder, a region on a 3 GB heap had 682 MB live after the import, and 274 MB after a restart.
+
 **Cost.** Earlier records are never deleted, and a result scans those of its pages.
 
 **Test.** `Version5RosterTest.storesTheSameRecordsFromAnImportAndFromASnapshotAfterIt`, and the fixtures of 44df8a5a in `ReleasedHistoryTest` and `ReleasedDataTest`.
