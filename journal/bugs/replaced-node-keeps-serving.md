@@ -15,4 +15,4 @@ A node without which the remaining voters are no majority, such as a site's only
 
 ## Test
 
-`RemovedNodeEndToEndTest`.
+`ReplacedNodeEndToEndTest`.

@@ -1,54 +1,62 @@
 package io.gridshed.cli.operator;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.gridshed.region.RegionNode;
-import io.gridshed.server.node.NodeContext;
-import io.micrometer.core.instrument.Gauge;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.region.proto.GetRegionStatusRequest;
+import io.gridshed.server.region.proto.RegionControlServiceGrpc;
+import io.gridshed.server.rpc.RpcChannels;
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RemovedNodeEndToEndTest {
-    /** Its successor never starts, so it stays a member of the log. Its region time would stay valid for a minute. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
     @Test
-    void aReplacedNodeStopsServingWhileItIsStillAMember(@TempDir Path directory) throws IOException {
+    void acceptsACertificateOnlyOnceTheConfigurationListsItsNode(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, List.of("north"), 300)) {
-            cluster.runForJson(
-                    "cluster add-node north-2 --non-voter --site north --host 127.0.0.1 --base-port", findFreePorts());
-            try (var context = NodeContext.openContext(cluster.directory, "north-2");
-                    var _ = RegionNode.startNode(context)) {
-                Gauge isClockValid =
-                        context.metrics().get("gridshed.region.clock.valid").gauge();
-                await().atMost(InProcessCluster.TIMEOUT)
-                        .until(() -> isClockValid.value() == 1 && isReady(cluster, context));
+            NodeConfig member = cluster.config.getNode("center-1");
+            var removed = new NodeConfig(
+                    "center-2",
+                    member.site(),
+                    member.role(),
+                    member.host(),
+                    member.bindHost(),
+                    member.publicHost(),
+                    member.basePort() + 1000);
+            SecretGenerator.issueNodeCertificate(cluster.directory.getSecrets(), removed, Instant.now());
 
-                cluster.runForJson(
-                        "cluster add-node north-3 --replace north-2 --non-voter --site north --host 127.0.0.1 --base-port",
-                        findFreePorts());
+            try (var channels = new RpcChannels(
+                    cluster.config, removed, cluster.directory.getSecrets(), new SimpleMeterRegistry())) {
+                ThrowingRunnable call = () -> channels.getSiteClient("north")
+                        .callSite(
+                                CALL_TIMEOUT,
+                                CALL_TIMEOUT,
+                                channel -> RegionControlServiceGrpc.newBlockingStub(channel)
+                                        .getRegionStatus(GetRegionStatusRequest.getDefaultInstance()));
+                assertThatThrownBy(call::run)
+                        .isInstanceOf(StatusRuntimeException.class)
+                        .hasMessageContaining("does not list node=center-2");
 
-                await().atMost(InProcessCluster.TIMEOUT).until(() -> !isReady(cluster, context));
-                assertThat(isClockValid.value()).isZero();
+                cluster.directory.writeConfig(
+                        cluster.config.withNodes(Stream.concat(cluster.config.nodes().stream(), Stream.of(removed))
+                                .toList()));
+
+                await().atMost(CALL_TIMEOUT)
+                        .ignoreException(StatusRuntimeException.class)
+                        .untilAsserted(call);
             }
         }
-    }
-
-    private static boolean isReady(InProcessCluster cluster, NodeContext context)
-            throws IOException, InterruptedException {
-        return InProcessCluster.runCurl(cluster.directory.getSecrets(), context.node(), "/health/ready")
-                .parseJson()
-                .path("status")
-                .asText()
-                .equals("ready");
-    }
-
-    private static int findFreePorts() throws IOException {
-        return InProcessCluster.createConfig(List.of("north"), ZoneOffset.UTC, 300)
-                .getNode("north-1")
-                .basePort();
     }
 }
