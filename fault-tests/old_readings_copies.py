@@ -23,9 +23,10 @@ FIRST_START = (int(time.time()) // DAY_S - 20) * DAY_S
 
 
 def read_series(cluster: Cluster) -> list[dict]:
+    """Returns the premises meter's readings, or the error. A device's are read only by proofs, which old_evidence.py covers."""
     period = f"start={format_time(FIRST_START)}&end={format_time(FIRST_START + DAY_S)}"
-    responses = [cluster.send_request("GET", f"/v1/readings?{subject}&{period}") for subject in ("home_id=H1", "device_id=d1")]
-    return [{name: value for name, value in response.items() if name != "readings_index_by_region"} for response in responses]
+    response = cluster.send_request("GET", f"/v1/readings?home_id=H1&{period}")
+    return response.get("readings", [response])
 
 
 def restart_cluster(cluster: Cluster, **sections: dict) -> None:
@@ -52,7 +53,7 @@ def check_series(cluster: Cluster, name: str, expected_series: list[dict]) -> No
 
 
 def archive_old_readings(cluster: Cluster, archive_directory: Path) -> list[dict]:
-    """Returns the series of a device and a premises meter, once only the archive has them."""
+    """Returns the premises meter's series, once only the archive has it and a device's."""
     cluster.import_devices([("d1", "north", "H1")])
     cluster.send_expecting("acknowledged", "POST", "/v1/meters", "meter_id,home_id,account_id\nM1,H1,A1\n")
     rows = [
@@ -67,9 +68,7 @@ def archive_old_readings(cluster: Cluster, archive_directory: Path) -> list[dict
     )
     require_condition(report.get("outcome") == "acknowledged", f"The import failed: {report}")
     series = read_series(cluster)
-    require_condition(
-        all(str(item).count("interval_start") >= READING_COUNT for item in series), f"Readings are missing: {series}"
-    )
+    require_condition(len(series) == READING_COUNT, f"Readings are missing: {series}")
 
     restart_cluster(cluster, readings={"retention_days": 3})
     # Its snapshot writes the segments, and only those are archived.

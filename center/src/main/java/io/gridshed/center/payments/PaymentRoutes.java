@@ -2,6 +2,7 @@ package io.gridshed.center.payments;
 
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.auth.Permission;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperationResponse;
@@ -10,6 +11,7 @@ import io.gridshed.client.payments.PaymentItem;
 import io.gridshed.client.payments.PaymentRun;
 import io.gridshed.client.payments.PaymentRunRequest;
 import io.gridshed.client.payments.ProgramRate;
+import io.gridshed.core.payments.proto.LostRuns;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import java.util.List;
@@ -54,9 +56,13 @@ public final class PaymentRoutes {
                                 request -> payments.listItems(getRunNumber(request), request.getPageRequest())),
                 Route.defineRoute(
                                 "POST", PaymentRun.APPROVAL_PATH, Permission.APPROVE_PAYMENTS, "Approve a payment run")
+                        .addQueryParameter(
+                                "lost_runs",
+                                "Required for the first approval after a restore that may have lost runs: none, or offset if the caller subtracts what billing has received.")
                         .respondWithJson(
                                 PaymentRun.class,
-                                request -> payments.approveRun(Caller.fromRequest(request), getRunNumber(request))),
+                                request -> payments.approveRun(
+                                        Caller.fromRequest(request), getRunNumber(request), parseLostRuns(request))),
                 Route.defineRoute(
                                 "GET",
                                 PaymentRun.BILLING_PATH,
@@ -80,6 +86,16 @@ public final class PaymentRoutes {
                                 request -> payments.getEarnings(
                                         Checks.normalizeName(request.getPathParameter("home_id")),
                                         request.findQueryParameter("account_id").orElse(null))));
+    }
+
+    private static LostRuns parseLostRuns(Request request) {
+        String value = request.findQueryParameter("lost_runs").orElse("");
+        return switch (value) {
+            case "" -> LostRuns.LOST_RUNS_UNSTATED;
+            case "none" -> LostRuns.LOST_RUNS_NONE;
+            case "offset" -> LostRuns.LOST_RUNS_OFFSET;
+            default -> throw new InvalidInputException("lost_runs=" + value + " must be none or offset");
+        };
     }
 
     private static long getRunNumber(Request request) {

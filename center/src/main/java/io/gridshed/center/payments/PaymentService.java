@@ -20,6 +20,7 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.format.EnumNames;
+import io.gridshed.core.payments.proto.LostRuns;
 import io.gridshed.core.payments.proto.PaymentRequest;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.RunPeriod;
@@ -88,11 +89,17 @@ public final class PaymentService {
     }
 
     public PaymentRun approveRun(Caller caller, long runNumber) {
+        return approveRun(caller, runNumber, LostRuns.LOST_RUNS_UNSTATED);
+    }
+
+    PaymentRun approveRun(Caller caller, long runNumber, LostRuns lostRuns) {
         return getRun(commitRequest(
                         caller,
                         "approve_payment_run",
-                        runNumber,
-                        PaymentRequest.newBuilder().setApproveRunNumber(runNumber))
+                        lostRuns == LostRuns.LOST_RUNS_UNSTATED ? runNumber : List.of(runNumber, lostRuns),
+                        PaymentRequest.newBuilder()
+                                .setApproveRunNumber(runNumber)
+                                .setLostRuns(lostRuns))
                 .getPaymentRunNumber());
     }
 
@@ -116,7 +123,13 @@ public final class PaymentService {
     }
 
     public void exportBilling(long runNumber, OutputStream output) throws IOException {
-        openExport(runNumber, EnumSet.of(PaymentRun.State.APPROVED)).writeBilling(output);
+        RunExport export = openExport(runNumber, EnumSet.of(PaymentRun.State.APPROVED));
+        if (export.ledger().getRun(runNumber).getLostRuns() == LostRuns.LOST_RUNS_OFFSET) {
+            throw ProblemType.REFUSED.createException(
+                    "Lost runs have paid a part of run=%d. 'gridshed payment reconcile %d' writes the rest for billing."
+                            .formatted(runNumber, runNumber));
+        }
+        export.writeBilling(output);
     }
 
     public void exportLines(long runNumber, OutputStream output) throws IOException {

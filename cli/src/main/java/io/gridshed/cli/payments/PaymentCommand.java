@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
             PaymentCommand.ShowRun.class,
             PaymentCommand.ListRuns.class,
             PaymentCommand.ApproveRun.class,
+            ReconcileCommand.class,
             PaymentCommand.ExportRun.class,
             PaymentCommand.ShowEarnings.class,
             PaymentCommand.ListRates.class

@@ -81,6 +81,8 @@ class RestoreSourceEndToEndTest {
     @Test
     void trustsNoEmptyLocationAndRepeatsAnInterruptedRestore() throws IOException {
         runCommand("backup create", backup);
+        runCommand("payment run");
+        runCommand("payment approve 1");
         runCommand("region add west");
         eraseSite("center");
         eraseSite("north");
@@ -102,6 +104,26 @@ class RestoreSourceEndToEndTest {
         cluster.startSite("center");
         rebuildNorth();
         assertThat(cluster.runCli("device show d1").exitStatus()).isZero();
+        checkLostRunIsOffset();
+    }
+
+    private void checkLostRunIsOffset() throws IOException {
+        Path export = Files.writeString(
+                directory.resolve("run-1.csv"),
+                "payment_id,run,account_id,home_id,program,amount_cents\nR1-1,1,A1,H1,default,300\n");
+        Path output = directory.resolve("difference.csv");
+        long runNumber = cluster.runForJson("payment run").get("run").asLong();
+
+        assertThat(runNumber).isGreaterThan(1);
+        assertThat(cluster.runCli("payment approve", runNumber).toString()).contains("payment reconcile");
+        assertThat(cluster.runCli("payment reconcile", runNumber, export, "--output", output)
+                        .err())
+                .contains("$3.00 more");
+        runCommand("payment reconcile --overpayments reclaim", runNumber, export, "--output", output);
+        assertThat(output).content().contains("R" + runNumber + "-1", "-300");
+        assertThat(cluster.runCli("payment export", runNumber).exitStatus()).isOne();
+        runCommand(
+                "payment approve", cluster.runForJson("payment run").get("run").asLong());
     }
 
     @Test

@@ -76,6 +76,7 @@ public final class CenterRecovery {
         inputs.cells().keySet().forEach(this::fenceCell);
         if (inputs.isBackup() || inputs.hasLostRecords()) {
             skipResultVersions();
+            center.getLedger().recordLostRuns(PRINCIPAL, inputs.nowMillis());
         }
         if (inputs.isDrill()) {
             center.getFeed()

@@ -13,12 +13,14 @@ import io.gridshed.core.payments.proto.LedgerLine;
 import io.gridshed.core.payments.proto.LedgerPage;
 import io.gridshed.core.payments.proto.LineList;
 import io.gridshed.core.payments.proto.LineTotals;
+import io.gridshed.core.payments.proto.LostRuns;
 import io.gridshed.core.payments.proto.PaymentRequest;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.RunPeriod;
 import io.gridshed.core.payments.proto.RunRecord;
 import io.gridshed.core.payments.proto.RunState;
 import io.gridshed.core.payments.proto.RunStep;
+import io.gridshed.core.results.LostResults;
 import io.gridshed.core.store.RecordKey;
 import io.gridshed.core.store.RecordStore;
 import io.gridshed.core.store.RecordTable;
@@ -151,9 +153,23 @@ public final class PaymentLedger {
                 yield Decision.getDefaultInstance();
             }
             case START_RUN -> startRun(request.getStartRun(), principal, nowMillis);
-            case APPROVE_RUN_NUMBER -> approveRun(request.getApproveRunNumber(), principal, nowMillis);
+            case APPROVE_RUN_NUMBER ->
+                approveRun(request.getApproveRunNumber(), request.getLostRuns(), principal, nowMillis);
             case OPERATION_NOT_SET -> throw new IllegalStateException("The payment request has no known operation");
         };
+    }
+
+    /** Adds an empty run whose number exceeds every lost one. The next approval then needs a reconciliation. */
+    void recordLostRuns(String principal, long nowMillis) {
+        long nextNumber = findNewestRun().map(RunRecord::getRunNumber).orElse(0L) + 1;
+        supersedeNewestRun();
+        putRun(RunRecord.newBuilder()
+                .setRunNumber(Math.max(nextNumber, LostResults.computeMinVersion(nowMillis)))
+                .setState(RunState.RUN_STATE_SUPERSEDED)
+                .setPeriod(RunPeriod.newBuilder().setEndMillis(nowMillis))
+                .setRequester(principal)
+                .setRequestedMillis(nowMillis)
+                .setFollowsLostRuns(true));
     }
 
     /** Returns whether {@code step} was accepted. A rejected one changes nothing. */
@@ -192,20 +208,30 @@ public final class PaymentLedger {
 
     private Decision startRun(RunPeriod period, String principal, long nowMillis) {
         Optional<RunRecord> newest = findNewestRun();
-        newest.filter(run -> run.getState() != RunState.RUN_STATE_APPROVED).ifPresent(run -> {
-            putRun(run.toBuilder().setState(RunState.RUN_STATE_SUPERSEDED));
-            unpurgedRunNumbers.putRecord(RecordKey.fromNumbers(run.getRunNumber()), Int64Value.of(run.getRunNumber()));
-        });
+        supersedeNewestRun();
         long runNumber = newest.map(RunRecord::getRunNumber).orElse(0L) + 1;
         putRun(RunRecord.newBuilder()
                 .setRunNumber(runNumber)
+                .setFollowsLostRuns(
+                        newest.filter(run -> run.getFollowsLostRuns() && run.getState() != RunState.RUN_STATE_APPROVED)
+                                .isPresent())
                 .setPeriod(period)
                 .setRequester(principal)
                 .setRequestedMillis(nowMillis));
         return Decision.newBuilder().setPaymentRunNumber(runNumber).build();
     }
 
-    private Decision approveRun(long runNumber, String principal, long nowMillis) {
+    private void supersedeNewestRun() {
+        findNewestRun()
+                .filter(run -> run.getState() != RunState.RUN_STATE_APPROVED)
+                .ifPresent(run -> {
+                    putRun(run.toBuilder().setState(RunState.RUN_STATE_SUPERSEDED));
+                    unpurgedRunNumbers.putRecord(
+                            RecordKey.fromNumbers(run.getRunNumber()), Int64Value.of(run.getRunNumber()));
+                });
+    }
+
+    private Decision approveRun(long runNumber, LostRuns lostRuns, String principal, long nowMillis) {
         RunRecord run = findRun(runNumber).orElse(null);
         if (run == null) {
             return Decisions.refuseAsUnknown("run", List.of(Long.toString(runNumber)));
@@ -216,8 +242,23 @@ public final class PaymentLedger {
         if (run.getState() == RunState.RUN_STATE_SUPERSEDED) {
             return Decisions.refuseAsConflict("run=" + runNumber + " was superseded by a later run");
         }
-        if (run.getState() == RunState.RUN_STATE_READY) {
+        boolean isReady = run.getState() == RunState.RUN_STATE_READY;
+        if (isReady && run.getFollowsLostRuns() && lostRuns == LostRuns.LOST_RUNS_UNSTATED) {
+            return Decisions.refuseAsConflict(
+                    "A restore may have lost approved runs, which run=%d would pay again. Run 'gridshed payment reconcile %d' with billing's exports."
+                            .formatted(runNumber, runNumber));
+        }
+        boolean isOffset = lostRuns == LostRuns.LOST_RUNS_OFFSET;
+        if (isReady
+                ? isOffset && !run.getFollowsLostRuns()
+                : lostRuns != LostRuns.LOST_RUNS_UNSTATED
+                        && isOffset != (run.getLostRuns() == LostRuns.LOST_RUNS_OFFSET)) {
+            return Decisions.refuseAsConflict(
+                    "run=" + runNumber + " follows no lost run, or was approved with other exports");
+        }
+        if (isReady) {
             putRun(run.toBuilder()
+                    .setLostRuns(lostRuns)
                     .setState(RunState.RUN_STATE_APPROVED)
                     .setApprover(principal)
                     .setApprovedMillis(nowMillis));

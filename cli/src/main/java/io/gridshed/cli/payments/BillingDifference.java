@@ -1,0 +1,135 @@
+package io.gridshed.cli.payments;
+
+import com.google.common.collect.Range;
+import io.gridshed.client.csv.Column;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.client.operator.Checks;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What a run books, less what billing has received from the runs that a restore has lost. */
+final class BillingDifference {
+    private static final Pattern PAYMENT_ID = Pattern.compile("R(\\d{1,10})-([1-9]\\d{0,8})");
+    private static final List<String> BILLING_COLUMNS =
+            List.of("payment_id", "run", "account_id", "home_id", "program", "amount_cents");
+
+    private final long runNumber;
+    private final Range<Long> lostRunNumbers;
+    private final Map<Long, BitSet> rowIndexesByRun = new TreeMap<>();
+    private final Map<Payee, Amounts> amountsByPayee = new TreeMap<>(
+            Comparator.comparing(Payee::homeId).thenComparing(Payee::accountId).thenComparing(Payee::program));
+
+    private record Payee(String accountId, String homeId, String program) {}
+
+    private record Amounts(long bookedCents, long billedCents) {
+        Amounts addAmounts(Amounts other) {
+            return new Amounts(bookedCents + other.bookedCents, billedCents + other.billedCents);
+        }
+
+        /** Returns the part of the billed amount that the run does not explain, such as the pay for a lost event. */
+        long computeOverpaymentCents() {
+            return Math.max(0, billedCents - Math.max(0, bookedCents));
+        }
+    }
+
+    private record PayeeColumns(Column account, Column home, Column program, Column amount) {
+        PayeeColumns(CsvReader reader) {
+            this(
+                    reader.getColumn("account_id"),
+                    reader.getColumn("home_id"),
+                    reader.getColumn("program"),
+                    reader.getColumn("amount_cents"));
+        }
+
+        Payee readPayee() {
+            return new Payee(account.getOptionalText(), home.getText(), program.getOptionalText());
+        }
+    }
+
+    /** @param lastApprovedNumber of the runs before {@code runNumber} that the ledger has, or 0 */
+    BillingDifference(long runNumber, long lastApprovedNumber) {
+        this.runNumber = runNumber;
+        lostRunNumbers = Range.open(lastApprovedNumber, runNumber);
+    }
+
+    /** Skips the rows of runs that the ledger has, and those that an earlier file had. */
+    void readBillingExport(Path file) throws IOException {
+        try (CsvReader reader = CsvReader.openReader(file, BILLING_COLUMNS)) {
+            Column paymentId = reader.getColumn("payment_id");
+            var columns = new PayeeColumns(reader);
+            while (reader.nextRow()) {
+                Matcher matcher = PAYMENT_ID.matcher(paymentId.getText());
+                if (!matcher.matches()) {
+                    throw paymentId.createError("is not that of 'gridshed payment export', such as R1-1");
+                }
+                long lostNumber = Long.parseLong(matcher.group(1));
+                int rowIndex = Integer.parseInt(matcher.group(2)) - 1;
+                if (lostRunNumbers.contains(lostNumber)) {
+                    BitSet rowIndexes = rowIndexesByRun.computeIfAbsent(lostNumber, _ -> new BitSet());
+                    if (!rowIndexes.get(rowIndex)) {
+                        rowIndexes.set(rowIndex);
+                        amountsByPayee.merge(
+                                columns.readPayee(), new Amounts(0, columns.amount.getLong()), Amounts::addAmounts);
+                    }
+                }
+            }
+        }
+    }
+
+    void readRunLines(InputStream lines) throws IOException {
+        try (CsvReader reader = CsvReader.openReader(lines, "run=" + runNumber, List.of("amount_cents"))) {
+            var columns = new PayeeColumns(reader);
+            while (reader.nextRow()) {
+                amountsByPayee.merge(
+                        columns.readPayee(), new Amounts(columns.amount.getLong(), 0), Amounts::addAmounts);
+            }
+        }
+    }
+
+    /** Throws if the export of such a run lacks a row before its last one. */
+    List<Long> listLostRuns() {
+        rowIndexesByRun.forEach((number, rowIndexes) -> Checks.checkInput(
+                rowIndexes.cardinality() == rowIndexes.length(),
+                "The exports lack payment_id=R%d-%d".formatted(number, rowIndexes.nextClearBit(0) + 1)));
+        return List.copyOf(rowIndexesByRun.keySet());
+    }
+
+    long sumOverpaymentCents() {
+        return amountsByPayee.values().stream()
+                .mapToLong(Amounts::computeOverpaymentCents)
+                .sum();
+    }
+
+    /** Writes the format of a billing export. */
+    void writeBilling(OutputStream output, boolean keepsOverpayments) throws IOException {
+        long rowCount = 0;
+        try (var csv = new CsvWriter(output, BILLING_COLUMNS)) {
+            for (var entry : amountsByPayee.entrySet()) {
+                Amounts amounts = entry.getValue();
+                long cents = amounts.bookedCents
+                        - amounts.billedCents
+                        + (keepsOverpayments ? amounts.computeOverpaymentCents() : 0);
+                if (cents != 0) {
+                    Payee payee = entry.getKey();
+                    csv.addText("R" + runNumber + "-" + ++rowCount)
+                            .addNumber(runNumber)
+                            .addText(payee.accountId)
+                            .addText(payee.homeId)
+                            .addText(payee.program)
+                            .addNumber(cents)
+                            .endRow();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# Which history, and which location
+
+## The problem
+
+Three documented procedures lost acknowledged data with exit status 0. A restore took whatever source existed for the newest, and a node took any writable directory for the archive.
+
+## Invariants
+
+1. **A restore discards no change that one of its sources has, unless an option names that loss.** `ArchiveOrder` compares a log's archive with a backup's snapshot, and `ArchiverTest` checks its cases.
+2. **A history that replaces another deletes none of its objects, and needs none.**
+3. **The only copy of readings goes only to the marked location, and one list names those objects.**
+4. **No run is approved while billing may have a run that the ledger lacks.**
+
+## The order
+
+A snapshot has the last position that its replica saw in the archive, and the fingerprints of the entries after it. If the archive ends at one of those, the snapshot is that archive with less lag.
+Every rule of [the archive](archive.md#invariants) then holds for it, so each log can come from either source, and a single site can be restored. If the archive ends earlier, it is an old copy.
+Time decides only between histories whose positions prove nothing, and if time and index disagree, the operator decides.
+
+## Options for the location
+
+These were decided by reasoning. Only the last was built.
+
+| Proof | Why not |
+|---|---|
+| The location has the newest partition | The first partition has no proof, and a partition that is lost for good blocks all later ones |
+| The center's records advance there | A center node on the same host shares the failed mount |
+| Every voter can read the upload | It needs an RPC, and proves nothing for a sole voter |
+| A marker from `cluster init` | The URL can be set later, and upgraded clusters would have none |
+| A marker that the log permits once | Chosen |
+
+The logs still fill an empty location by themselves, since they are not the only copy there and a refusal would protect less. An abandoned location keeps its marker until it is deleted;
+a node that still uses it can move a partition there, which `--verify` reports and `archive adopt` copies.
