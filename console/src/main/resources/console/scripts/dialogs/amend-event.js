@@ -3,7 +3,7 @@
 import { encodePath } from "../core/api.js";
 import { formatEstimate, formatEventCount, formatQuantity, formatTarget, sumValues } from "../core/format.js";
 import { checkStart, getRampInStartMillis } from "../model/event-schedule.js";
-import { parseSteps } from "../model/event-steps.js";
+import { findTargetStep, listAmendedSteps, parseSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderResource } from "../views/components.js";
 import { renderSteps, renderStepsField } from "../views/event-steps.js";
@@ -35,19 +35,20 @@ export function openAmendDialog(context, resource) {
     timeZone,
     renderFields: () => {
       // A control follows its `value` attribute until the operator edits it.
-      const present = getFieldValues(getStatus(), timeZone);
+      const present = getFieldValues(context, getStatus());
+      const targetStep = findTargetStep(getStatus().event, context.getNowMillis());
       return [
         renderField(
           "Target (MW)",
           { ...TARGET_INPUT, min: Math.min(TARGET_INPUT.min, present.target), name: "target", value: present.target },
-          event.steps && "Of the present step or, in a pause, of the next.",
+          targetStep && `Of the step from ${timeZone.formatDateTime(targetStep.start)}. The other steps stay.`,
         ),
         renderStepsField("New steps", "They replace the target from the first one on."),
         canAmendStart &&
           renderField(
             `Start (${timeZone.id})`,
             { ...timeInput, name: "start", value: present.start },
-            "The end does not move with it.",
+            event.steps ? "The steps move with it, and the end does not." : "The end does not move with it.",
           ),
         renderField(`End (${timeZone.id})`, { ...timeInput, name: "end", value: present.end }),
         renderField("Restore window (min)", { ...WINDOW_INPUT, name: "window", required: true, value: present.window }),
@@ -59,7 +60,7 @@ export function openAmendDialog(context, resource) {
       ];
     },
     onSubmit: async (values) => {
-      const request = createRequest(values, getFieldValues(getStatus(), timeZone), timeZone);
+      const request = createRequest(values, getFieldValues(context, getStatus()), timeZone);
       const { status } = await resource.fetchCurrentValue();
       const stepsText = values.getText("steps");
       if (stepsText) {
@@ -76,12 +77,13 @@ export function openAmendDialog(context, resource) {
 }
 
 /**
+ * @param {Context} context
  * @param {Api.EventStatus} status
- * @param {TimeZone} timeZone
  */
-function getFieldValues({ event, command_limit_percent: limit }, timeZone) {
+function getFieldValues(context, { event, command_limit_percent: limit }) {
+  const timeZone = context.getEventTimeZone(event);
   return {
-    target: event.target_mw,
+    target: findTargetStep(event, context.getNowMillis())?.target_mw ?? event.target_mw,
     start: timeZone.formatLocal(event.start),
     end: timeZone.formatLocal(event.end),
     window: Number((event.restore_window_s / 60).toFixed(2)),
@@ -161,7 +163,12 @@ async function createChange(context, resource, status, request) {
   const preview = status.assigned_count > 0 ? undefined : await fetchPreview(context, event, request);
   /** @param {Api.EventStatus} eventStatus */
   const serializeValues = (eventStatus) =>
-    JSON.stringify([getFieldValues(eventStatus, context.timeZone), listClosedRegions(eventStatus)]);
+    JSON.stringify([
+      getFieldValues(context, eventStatus),
+      eventStatus.event.steps,
+      findTargetStep(eventStatus.event, context.getNowMillis()),
+      listClosedRegions(eventStatus),
+    ]);
   let reviewedValues = serializeValues(status);
   return {
     title: `Amend ${event.event_id}?`,
@@ -188,22 +195,25 @@ async function createChange(context, resource, status, request) {
  */
 function renderAmendment(context, status, request, preview) {
   const { event, command_limit_percent: limitPercent } = status;
-  const targetMw = request.target_mw ?? event.target_mw;
-  const targetRatio = event.target_mw > 0 ? targetMw / event.target_mw : 1;
+  const nowMillis = context.getNowMillis();
+  const steps = listAmendedSteps(event, request, nowMillis);
+  const hasSteps = Boolean(event.steps ?? request.steps);
+  const targetMw = getPeakMw(steps);
+  const presentMw = getPeakMw(listAmendedSteps(event, {}, nowMillis));
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
 
   const unreachableRegions = status.unreachable_regions.join(", ");
   const closedRegions = listClosedRegions(status);
   const openRegions = Object.keys(event.shares_mw).filter((region) => !closedRegions.includes(region));
-  const openMw = sumValues(openRegions, (region) => event.shares_mw[region]) * targetRatio;
+  const openMw = (sumValues(openRegions, (region) => event.shares_mw[region]) * targetMw) / event.target_mw;
   const capacityMw = unreachableRegions ? undefined : (preview ?? status.plan)?.capacity_mw;
   const expectedHomeCount =
-    homeCount > 0
+    homeCount > 0 && event.target_mw > 0
       ? (homeCount * Math.min(targetMw, Math.max(event.target_mw, capacityMw ?? targetMw))) / event.target_mw
       : preview?.home_count;
   return [
     renderFigures([
-      ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
+      [hasSteps ? "Highest target" : "Target", formatTarget(targetMw), `now ${formatTarget(presentMw)}`],
       ["Capacity", `${formatQuantity(capacityMw)} MW`, preview ? "for the whole event" : "until the present end"],
       [
         "Homes",
@@ -216,12 +226,12 @@ function renderAmendment(context, status, request, preview) {
     capacityMw !== undefined &&
       capacityMw < targetMw &&
       renderCallout("warning", `Capacity is ${formatQuantity(targetMw - capacityMw)} MW short of the target.`),
-    request.steps && renderSteps(request.steps, context.getEventTimeZone(event)),
+    hasSteps && renderSteps(steps, context.getEventTimeZone(event)),
     closedRegions.length > 0 &&
       renderCallout(
         "critical",
-        `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share. ` +
-          `The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.`,
+        `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share.` +
+          (event.target_mw > 0 ? ` The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.` : ""),
       ),
     unreachableRegions &&
       renderCallout(
@@ -229,6 +239,11 @@ function renderAmendment(context, status, request, preview) {
         `The change stays pending in ${unreachableRegions}, whose homes are unknown. If the event ends there first, the change never takes effect there.`,
       ),
   ];
+}
+
+/** @param {Api.TargetStep[]} steps */
+function getPeakMw(steps) {
+  return Math.max(0, ...steps.map((step) => step.target_mw));
 }
 
 /**
@@ -240,9 +255,9 @@ function renderAmendment(context, status, request, preview) {
  */
 function fetchPreview(context, event, request) {
   const { scope, priority } = event;
-  const { start, end } = computeTimes(event, request);
-  const targetMw = request.target_mw ?? event.target_mw;
+  const { end } = computeTimes(event, request);
+  const steps = listAmendedSteps(event, request, context.getNowMillis());
   /** @type {Promise<Api.EventPreview>} */
-  const preview = context.api.readJson("v1/event-previews", { scope, start, end, priority, target_mw: targetMw });
+  const preview = context.api.readJson("v1/event-previews", { scope, end, priority, steps });
   return preview.catch(() => undefined);
 }

@@ -35,6 +35,10 @@ public final class Reconciler implements AutoCloseable {
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
         tasks.repeatTask(EVENT_DELIVERY_TASK, Duration.ZERO, eventDeliverer::startDeliveries);
         tasks.repeatTask("share-rebalancing", rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);
+        tasks.repeatTask(
+                "ramp-share-rebalancing",
+                rebalanceInterval,
+                new RampShareRebalancer(context::config, replica)::rebalanceShares);
         tasks.repeatTask("ownership-upgrade", STATUS_INTERVAL, new OwnershipUpgrade(replica, links)::finalizeLists);
         links.forEachLink(link -> {
             var supervisor = new CellSupervisor(replica, link);

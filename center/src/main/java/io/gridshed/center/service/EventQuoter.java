@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RampShareRebalancer;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
@@ -27,7 +27,6 @@ import io.gridshed.core.center.EventAmendment;
 import io.gridshed.core.center.EventGuards;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.RampShares;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
@@ -444,7 +443,7 @@ public final class EventQuoter {
         }
         Long restoreWindowS = request.restoreWindowS();
         return returns.setShape(draft, request.getLoadShape())
-                .putAllRampShareWattsPerMinute(splitRampLimit())
+                .putAllRampShareWattsPerMinute(new RampShareRebalancer(getConfig, replica).proposeShares(settings))
                 .setRestoreWindowMillis(
                         restoreWindowS == null ? computeDefaultWindowMillis(draft) : restoreWindowS * 1000)
                 .build();
@@ -455,14 +454,6 @@ public final class EventQuoter {
         return Math.min(
                 EventSchedules.computeLongestShedMillis(event) / 10 / 1000 * 1000,
                 settings.maxDefaultRestoreWindow().toMillis());
-    }
-
-    private Map<String, Long> splitRampLimit() {
-        Map<String, Double> deviceCounts =
-                replica.readState(CenterState::getDirectory).estimateDeviceCounts();
-        return RampShares.splitLimit(
-                RegionViews.toWatts(settings.maxRampMwPerMinute()),
-                Maps.toMap(getConfig.get().getRegionNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
     }
 
     private static EventRecord.Builder setScope(EventRecord.Builder event, Scope scope) {

@@ -167,8 +167,10 @@ class ConsoleEndToEndTest {
             tab.awaitText(".verdict", "Scheduled");
 
             tab.clickButton("Amend…");
+            tab.awaitText("dialog[open]", "Of the step from 2090-07-01 17:00:00 CDT");
             tab.fillField("New steps", "17:30, 0.02");
             tab.clickButton("Review");
+            tab.awaitText("dialog[open]", "Highest target", "2090-07-01 17:20:00 CDT");
             tab.clickButton("Amend event");
             tab.awaitText("main", "2090-07-01 17:30:00 CDT");
 

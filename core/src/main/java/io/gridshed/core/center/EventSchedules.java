@@ -35,11 +35,7 @@ public final class EventSchedules {
                         : kept.removeLast().toBuilder().setEndMillis(endMillis).build());
         event.clearSteps().addAllSteps(kept).setStartMillis(Math.min(event.getStartMillis(), endMillis));
         EventSteps.findShedStep(kept, nowMillis).ifPresent(next -> {
-            event.setTargetWatts(kept.stream()
-                    .filter(step -> nowMillis < step.getEndMillis())
-                    .mapToLong(EventStep::getWatts)
-                    .max()
-                    .orElseThrow());
+            event.setTargetWatts(EventSteps.findPeakWatts(kept, nowMillis));
             if (!hasBegun) {
                 event.setStartMillis(Math.max(nowMillis, next.getStartMillis()));
             }

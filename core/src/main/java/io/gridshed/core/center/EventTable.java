@@ -260,11 +260,7 @@ public final class EventTable {
         }
         EventRecord.Builder event = draft.toBuilder()
                 .setRevision(1)
-                .putAllRampShareWattsPerMinute(RampShares.limitShares(
-                        draft.getRampShareWattsPerMinuteMap(),
-                        Iterables.transform(
-                                unfinishedEventIds,
-                                eventId -> findEvent(eventId).orElseThrow())))
+                .putAllRampShareWattsPerMinute(grantRampShares(draft.getRampShareWattsPerMinuteMap()))
                 .setRevisedMillis(earliestMillis)
                 .setEventNumber(getNextEventNumber());
         RegionShares.splitTarget(draft.getTargetWatts(), capacities)
@@ -339,7 +335,22 @@ public final class EventTable {
                         .build());
     }
 
+    private Map<String, Long> grantRampShares(Map<String, Long> proposed) {
+        return RampShares.limitShares(proposed, Iterables.transform(unfinishedEventIds, this::getEvent));
+    }
+
+    /** Returns the events whose ramp shares {@code request} changes, as it leaves them. */
+    public List<EventRecord> planRampShares(RebalanceShares request) {
+        Map<String, Long> granted = new TreeMap<>(grantRampShares(request.getRampShareWattsPerMinuteMap()));
+        return request.getRampEventIdsList().stream()
+                .filter(unfinishedEventIds::contains)
+                .map(eventId -> RampShares.moveShares(getEvent(eventId), granted))
+                .filter(event -> !event.equals(getEvent(event.getEventId())))
+                .toList();
+    }
+
     void rebalanceShares(RebalanceShares request) {
+        planRampShares(request).forEach(this::putEvent);
         EventRecord current = findEvent(request.getEventId()).orElse(null);
         if (current == null || current.getRevision() != request.getBaseRevision() || current.getIsCancelled()) {
             return;

@@ -22,6 +22,7 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -84,17 +85,9 @@ record EventPlanner(
     CapacityQuote.Builder createQuote() {
         List<PlanGrid> grids = PlanSchedule.listGrids(spec, nowMillis, settings);
         PlanSolver solver = createSolver(grids.getFirst(), Progress.NONE);
-        EventPlan.Builder plan = solvePlan(grids.getFirst(), solver);
+        EventPlan.Builder plan = solvePlan(grids.getFirst(), solver, Progress.NONE);
         for (PlanGrid grid : grids.subList(1, grids.size())) {
-            EventPlan.Builder later = solvePlan(grid, createSolver(grid, Progress.NONE));
-            if (!plan.getHasShortfall()) {
-                plan.setHasShortfall(later.getHasShortfall())
-                        .setSustainableUntilMillis(later.getSustainableUntilMillis());
-            }
-            plan.setSustainedCapacityWatts(
-                            Math.min(plan.getSustainedCapacityWatts(), later.getSustainedCapacityWatts()))
-                    .setExpectedCapacityWatts(
-                            Math.min(plan.getExpectedCapacityWatts(), later.getExpectedCapacityWatts()));
+            PlanMerger.addLaterPlan(plan, solvePlan(grid, createSolver(grid, Progress.NONE), Progress.NONE));
         }
         return quoteSupply()
                 .addAllHourlyCapacityWatts(solver.computeHourlyWatts())
@@ -121,8 +114,12 @@ record EventPlanner(
                 .addAllSupplyCurve(points);
     }
 
-    /** Adds the plan and its alarm to {@code round}, which has its measurement and its traces. */
-    void addPlan(RegionEvent event, RoundInputs inputs, RoundEntry.Builder round) {
+    /**
+     * Adds the plan and its alarm to {@code round}, which has its measurement and its traces.
+     *
+     * @param laterPlan that of {@link PlanSchedule#findLaterSpec}
+     */
+    void addPlan(RegionEvent event, RoundInputs inputs, Optional<EventPlan> laterPlan, RoundEntry.Builder round) {
         RoundMeasurement measurement = round.getMeasurement();
         double burstFraction = computeBurstFraction(event, round);
         EventPlan plan = isPlanCurrent(event, measurement)
@@ -141,7 +138,9 @@ record EventPlanner(
                                 event.controllerState().getPlan().getRotationWindowFraction()),
                         wasSustainable(event),
                         measurement));
-        setPlan(round, plan);
+        EventPlan.Builder merged = plan.toBuilder();
+        laterPlan.ifPresent(later -> PlanMerger.addLaterPlan(merged, later));
+        setPlan(round, merged.build());
         round.getMeasurementBuilder().setRotationWindowFraction((float)
                 RotationSchedule.scaleWindowFraction(plan.getRotationWindowFraction(), burstFraction));
     }
@@ -195,7 +194,7 @@ record EventPlanner(
 
     private EventPlan planRemainder(Progress progress) {
         PlanGrid grid = PlanSchedule.listGrids(spec, nowMillis, settings).getFirst();
-        EventPlan.Builder plan = solvePlan(grid, createSolver(grid, progress));
+        EventPlan.Builder plan = solvePlan(grid, createSolver(grid, progress), progress);
         if (hasPresentShortfall(progress.measurement())) {
             // A measured shortfall outranks the model.
             double deliverableWatts = getPeakWatts()
@@ -211,11 +210,25 @@ record EventPlanner(
         return measurement.getShortfallWatts() > (1 - PlanSolver.SUSTAINABLE_FRACTION) * spec.getTargetWatts();
     }
 
-    private EventPlan.Builder solvePlan(PlanGrid grid, PlanSolver solver) {
+    /** The forecast has the loads of the first occurrence in {@code grid}, which the ramp budget needs, and the bounds of all. */
+    private EventPlan.Builder solvePlan(PlanGrid grid, PlanSolver solver, Progress progress) {
+        EventPlan.Builder plan = planLastReturn(grid, solver);
+        return plan.setReturnForecast(Stream.concat(
+                        PlanSchedule.listEarlierEnds(spec, grid, settings).stream()
+                                .map(part -> planLastReturn(part, createSolver(part, progress))
+                                        .getReturnForecast()),
+                        Stream.of(plan.getReturnForecast()))
+                .reduce(PlanMerger::addLaterReturn)
+                .orElseThrow());
+    }
+
+    private EventPlan.Builder planLastReturn(PlanGrid grid, PlanSolver solver) {
         PlanSolver.Solution solution = solver.createPlan(getPeakWatts());
         EventSpec planned = spec.toBuilder()
+                .setStartMillis(grid.startMillis() > nowMillis ? grid.startMillis() : spec.getStartMillis())
                 .setEndMillis(grid.endMillis())
-                .setRestoreWindowMillis(EventSteps.getWholeSpec(spec).getRestoreWindowMillis())
+                .setRestoreWindowMillis(EventSteps.computeRestoreWindowMillis(
+                        EventSteps.getWholeSpec(spec), grid.endMillis(), nowMillis))
                 .build();
         new ReturnPlanner(state, settings, planned, pools.strata())
                 .addReturn(solution.plan(), solution.first(), solution.last());
@@ -223,7 +236,7 @@ record EventPlanner(
     }
 
     private double getPeakWatts() {
-        return (double) EventSteps.getWholeSpec(spec).getTargetWatts();
+        return (double) EventSteps.getPeakWatts(spec, nowMillis);
     }
 
     private PlanSolver createSolver(PlanGrid grid, Progress progress) {
@@ -232,7 +245,7 @@ record EventPlanner(
                 .setEndMillis(grid.endMillis())
                 .build();
         long beginMillis = Math.max(nowMillis, CommandTimes.getPlannedBeginMillis(planned, leadMillis));
-        double[] fractions = PlanSchedule.computeTargetFractions(spec, grid);
+        double[] fractions = PlanSchedule.computeTargetFractions(spec, grid, nowMillis);
         IntToDoubleFunction getBurstFraction = step -> step == 0
                 ? progress.burstFraction()
                 : Math.max(0, 1 - fractions[step - 1] / Math.max(Double.MIN_NORMAL, fractions[step]));

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -82,20 +83,21 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
      */
     static List<FeederExcess> listExcesses(
             List<FeederShare> feeders, EventSpec spec, WindowPeaks peaks, double regionPeakWatts) {
-        return feeders.stream()
-                .map(feeder -> {
-                    double peakWatts = Math.min(
-                            regionPeakWatts,
-                            peaks.getPeakWatts(
-                                    Math.min(spec.getRestoreWindowMillis(), feeder.findWindowMillis(peaks))));
-                    return FeederExcess.newBuilder()
-                            .setFeeder(feeder.feeder)
-                            .setExcessWatts((long) (feeder.fraction * peakWatts
-                                    + Math.min(feeder.fraction * peakWatts, feeder.noiseWatts / 2)
-                                    - feeder.limitWatts))
-                            .build();
-                })
-                .filter(excess -> excess.getExcessWatts() > 0)
+        return selectLargest(feeders.stream().map(feeder -> {
+            double peakWatts = Math.min(
+                    regionPeakWatts,
+                    peaks.getPeakWatts(Math.min(spec.getRestoreWindowMillis(), feeder.findWindowMillis(peaks))));
+            return FeederExcess.newBuilder()
+                    .setFeeder(feeder.feeder)
+                    .setExcessWatts((long) (feeder.fraction * peakWatts
+                            + Math.min(feeder.fraction * peakWatts, feeder.noiseWatts / 2)
+                            - feeder.limitWatts))
+                    .build();
+        }));
+    }
+
+    static List<FeederExcess> selectLargest(Stream<FeederExcess> excesses) {
+        return excesses.filter(excess -> excess.getExcessWatts() > 0)
                 .sorted(Comparator.comparingLong(FeederExcess::getExcessWatts).reversed())
                 .limit(MAXIMUM_EXCESS_COUNT)
                 .toList();

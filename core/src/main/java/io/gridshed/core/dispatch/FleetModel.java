@@ -50,8 +50,8 @@ final class FleetModel {
                         region.getEvents().reverse().stream()
                                 .map(RegionEvent::controllerState)
                                 .filter(state -> state.getTracesCount() > 0),
-                        region.getEventHistory().getSealedEvents().listMeasuredStates().stream()
-                                .filter(state -> !state.getHasOwnAction()))
+                        region.getEventHistory().getSealedEvents().listMeasuredStates().stream())
+                .filter(state -> !state.getHasOwnAction())
                 .limit(SealedEvents.MEASURED_STATE_COUNT)
                 .toList();
         for (DeviceType type : DeviceType.ALL) {

@@ -28,6 +28,11 @@ public final class Measurements {
                         && nowMillis > measurement.getTimeMillis() - MINIMUM_LIFETIME_MILLIS);
     }
 
+    /** Returns whether a device may have begun a command of {@code event}. Until then, its shed is 0 without a measurement. */
+    static boolean hasAffectedLoad(RegionEvent event, long nowMillis) {
+        return Iterables.any(event.periods().getCohorts(), cohort -> cohort.getStartMillis() <= nowMillis);
+    }
+
     /** {@code event} must have had a round. */
     static RoundMeasurement getNewest(RegionEvent event) {
         return Iterables.getLast(
@@ -48,10 +53,12 @@ public final class Measurements {
      *
      * @param unshownCount the devices that the round adds or releases, and those with a command in flight
      * @param deviceCount the devices that are assigned before or after the round
+     * @param idleUntilMillis until when the event cannot affect the load, or 0
      */
     static long computeExpiryMillis(
-            int unshownCount, int deviceCount, long beginMillis, long nowMillis, DispatchSettings settings) {
-        return Math.max(beginMillis, 2L * unshownCount > deviceCount ? 0 : computeExpiryMillis(nowMillis, settings));
+            int unshownCount, int deviceCount, long idleUntilMillis, long nowMillis, DispatchSettings settings) {
+        return Math.max(
+                idleUntilMillis, 2L * unshownCount > deviceCount ? 0 : computeExpiryMillis(nowMillis, settings));
     }
 
     /** An exemption or a cancel can release most devices between two measurements, and an amend can begin them early. */

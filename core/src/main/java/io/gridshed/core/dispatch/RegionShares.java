@@ -45,12 +45,15 @@ public final class RegionShares {
             double peakRatio = spec.getTargetWatts() == 0
                     ? 1
                     : (double) EventSteps.getWholeSpec(spec).getTargetWatts() / spec.getTargetWatts();
+            long planWatts = EventSteps.getPeakWatts(spec, plan.getTimeMillis());
+            double planRatio =
+                    planWatts == 0 ? 1 : (double) EventSteps.getWholeSpec(spec).getTargetWatts() / planWatts;
             return new RegionLoad(
                     shareWatts,
                     peakRatio * measurement.getCapacityWatts(),
                     plan.getUnmeasuredFraction() > MAXIMUM_UNMEASURED_FRACTION
                             ? Double.NaN
-                            : plan.getExpectedCapacityWatts(),
+                            : plan.getExpectedCapacityWatts() * planRatio,
                     peakRatio * measurement.getPausedWatts(),
                     isAdjustable);
         }

@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.observation.proto.TelemetryValue;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import java.util.Collection;
 
@@ -24,6 +25,9 @@ public final class RegionShed {
             if (!event.isRunning() && !ReboundMeter.isRebounding(event, nowMillis, settings)) {
                 continue;
             }
+            if (event.isRunning() && !isCurtailing && !Measurements.hasAffectedLoad(event, nowMillis)) {
+                continue;
+            }
             RoundMeasurement measurement =
                     Measurements.findCurrent(event, nowMillis).orElse(null);
             if (measurement != null) {
@@ -35,7 +39,7 @@ public final class RegionShed {
             } else if (isCurtailing) {
                 return TelemetryValue.getDefaultInstance();
             } else {
-                hasUnmeasuredRebound |= !event.isRunning();
+                hasUnmeasuredRebound |= !event.isRunning() || !EventSteps.hasFirstStart(event.getSpec());
             }
         }
         // A later event often takes an earlier one's controls, which must not hide the later one's shed.

@@ -8,10 +8,12 @@ import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventAggregate;
+import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RampBudget;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -44,6 +46,7 @@ public final class RoundPlanner {
     private final DispatchSettings settings;
     private final DeviceSelector selector;
     private final DeferredAdditions deferrals;
+    private final QuoteCache quotes = new QuoteCache();
     private volatile CapacityQuote standingQuote = CapacityQuote.getDefaultInstance();
     private volatile @Nullable FleetModel newestModel;
     private volatile long refreshMillis;
@@ -213,7 +216,7 @@ public final class RoundPlanner {
                 RoundSchedule.getSelectionMillis(spec) - inputs.learnedState().getLeadMillis() > nowMillis;
         if ((!hasSelection || isPostponed) && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {
             // The center moves shares by this capacity, so it must be that of the start too.
-            CapacityQuote quote = quoteCapacity(spec, nowMillis);
+            CapacityQuote quote = quotes.getQuote(spec, nowMillis, () -> quoteCapacity(spec, nowMillis));
             round.getMeasurementBuilder()
                     .setCapacityWatts(quote.getCapacityWatts())
                     .setShortfallWatts(Math.max(0, spec.getTargetWatts() - quote.getCapacityWatts()));
@@ -229,7 +232,7 @@ public final class RoundPlanner {
                             inputs.supply(),
                             leadMillis,
                             nowMillis)
-                    .addPlan(event, inputs, round);
+                    .addPlan(event, inputs, findLaterPlan(event, nowMillis), round);
         }
         ReturnForecast forecast = round.getControllerState().getReturnForecast();
         // The stagger never falls, because each change commands every assigned device again.
@@ -248,12 +251,24 @@ public final class RoundPlanner {
                 .setExpiryMillis(Measurements.computeExpiryMillis(
                         unshownCount,
                         RoaringBitmap.orCardinality(event.assignedDevices(), added),
-                        beginMillis,
+                        Measurements.hasAffectedLoad(event, nowMillis)
+                                        || (Precooling.getDurationMillis(spec) > 0 && !added.isEmpty())
+                                ? 0
+                                : beginMillis,
                         nowMillis,
                         settings));
         inputs.selection().describeSelection(event, added, round);
         inputs.openLoop().describePredictions(round);
         return round.build();
+    }
+
+    /** The round that answers a change does not wait for the scan, unless it commands a later start. */
+    private Optional<EventPlan> findLaterPlan(RegionEvent event, long nowMillis) {
+        return RoundQueue.isChanged(event) && CommandTimes.getPlannedBeginMillis(event) <= nowMillis
+                ? Optional.empty()
+                : PlanSchedule.findLaterSpec(event.getSpec(), nowMillis, settings)
+                        .map(later -> quotes.getQuote(later, nowMillis, () -> quoteCapacity(later, nowMillis))
+                                .getPlan());
     }
 
     /** Returns the next measurement of an event that has stopped running, with the releases of a controlled return. */

@@ -2,6 +2,7 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -69,7 +70,8 @@ public final class RoundSchedule {
                     beginMillis, lastRoundMillis + settings.roundInterval().toMillis());
         }
         long selectionMillis = beginMillis - getSelectionLeadMillis(event.getSpec());
-        return lastRoundMillis < selectionMillis
+        // A later occurrence takes over from the measurements of the rebound.
+        return lastRoundMillis < selectionMillis && EventSteps.hasFirstStart(event.getSpec())
                 ? Math.min(selectionMillis, lastRoundMillis + SELECTION_LEAD_MILLIS)
                 : lastRoundMillis + settings.roundInterval().toMillis();
     }

@@ -40,7 +40,7 @@ public final class EventSteps {
     }
 
     /** Returns whether the present occurrence leads to the event's own start, which alone has a ramp-in and pre-cooling. */
-    static boolean hasFirstStart(EventSpecOrBuilder spec) {
+    public static boolean hasFirstStart(EventSpecOrBuilder spec) {
         StepPosition position = spec.getPosition();
         return position.getOccurrenceLogIndex() == 0
                 || (position.hasContinuedLogIndex()
@@ -71,6 +71,31 @@ public final class EventSteps {
                 ? whole.getTargetWatts()
                 : Math.round(
                         (double) step.getWatts() / Math.max(1, whole.getTotalTargetWatts()) * whole.getTargetWatts());
+    }
+
+    /** Returns the region's part of the highest step that has not ended at {@code timeMillis}. Plans are in this unit. */
+    public static long getPeakWatts(EventSpec spec, long timeMillis) {
+        return getShareWatts(spec, createStep(0, 0, findPeakWatts(listSteps(spec), timeMillis)));
+    }
+
+    /** Returns the highest of the {@code steps} that have not ended at {@code timeMillis}, or 0. */
+    public static long findPeakWatts(List<EventStep> steps, long timeMillis) {
+        return steps.stream()
+                .filter(step -> timeMillis < step.getEndMillis())
+                .mapToLong(EventStep::getWatts)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Returns the restore window of an occurrence that ends at {@code endMillis}, as of {@code timeMillis}. Devices return within the
+     * first half of a gap, which leaves the second for the next selection.
+     */
+    public static long computeRestoreWindowMillis(EventSpec whole, long endMillis, long timeMillis) {
+        long limitMillis = findShedStep(listSteps(whole), Math.max(endMillis, timeMillis))
+                .map(next -> (next.getStartMillis() - endMillis) / 2)
+                .orElse(RegionEvent.computeScheduledHardEndMillis(whole) - endMillis);
+        return Math.clamp(limitMillis, 0, whole.getRestoreWindowMillis());
     }
 
     /** Returns the step above 0 W that is in force at {@code timeMillis}, or else the next one. */

@@ -78,7 +78,9 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
                 .setRestoreWindowMillis(
                         isPostponed || whole.getIsOutOfScope()
                                 ? 0
-                                : Math.min(present.getRestoreWindowMillis(), computeRestoreWindowMillis(endMillis)))
+                                : Math.min(
+                                        present.getRestoreWindowMillis(),
+                                        EventSteps.computeRestoreWindowMillis(whole, endMillis, timeMillis)))
                 .build();
     }
 
@@ -88,7 +90,7 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
         return step.setTargetWatts(getNextShareWatts(whole, timeMillis))
                 .setRampInMillis(EventSteps.hasFirstStart(step) ? whole.getRampInMillis() : 0)
                 .setEndMillis(endMillis)
-                .setRestoreWindowMillis(computeRestoreWindowMillis(endMillis))
+                .setRestoreWindowMillis(EventSteps.computeRestoreWindowMillis(whole, endMillis, timeMillis))
                 .build();
     }
 
@@ -103,14 +105,6 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
         return EventSteps.getShareWatts(
                 spec,
                 EventSteps.findShedStep(EventSteps.listSteps(spec), timeMillis).orElseThrow());
-    }
-
-    /** Devices return within the first half of a gap, which leaves the second for the next selection. */
-    private long computeRestoreWindowMillis(long endMillis) {
-        long limitMillis = EventSteps.findShedStep(EventSteps.listSteps(whole), Math.max(endMillis, timeMillis))
-                .map(next -> (next.getStartMillis() - endMillis) / 2)
-                .orElse(RegionEvent.computeScheduledHardEndMillis(whole) - endMillis);
-        return Math.clamp(limitMillis, 0, whole.getRestoreWindowMillis());
     }
 
     private EventSpec.Builder createSpec(StepPosition position) {

@@ -2,7 +2,11 @@ package io.gridshed.core.center;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RebalanceShares;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,5 +31,39 @@ class RampSharesTest {
                                 .putAllRampShareWattsPerMinute(granted)
                                 .build())))
                 .isEqualTo(after);
+    }
+
+    @Test
+    void movesAShareOnlyAfterItsHolderHasConfirmed() {
+        var center = new CenterFixture();
+        CreateEvent.Builder creation =
+                CreateEvent.newBuilder().putCapacityWatts("north", 100).putCapacityWatts("south", 100);
+        creation.getEventBuilder()
+                .setEventId("E1")
+                .setTargetWatts(100)
+                .setStartMillis(center.nowMillis)
+                .setEndMillis(center.nowMillis + 3_600_000)
+                .putAllRampShareWattsPerMinute(Map.of("north", 990L, "south", 10L));
+        center.submitRequest(OperatorRequest.newBuilder().setCreateEvent(creation));
+        center.deliverEvents("north", "south");
+        CenterEntry.Builder rebalance = CenterEntry.newBuilder()
+                .setRebalanceShares(RebalanceShares.newBuilder()
+                        .addRampEventIds("E1")
+                        .putAllRampShareWattsPerMinute(Map.of("north", 400L, "south", 600L)));
+
+        center.applyEntry(rebalance);
+        center.applyEntry(rebalance);
+        center.deliverEvents("south");
+        assertThat(getRampShare(center, "south")).isEqualTo(10);
+
+        center.deliverEvents("north");
+        center.applyEntry(rebalance);
+        center.deliverEvents("south");
+        assertThat(getRampShare(center, "north")).isEqualTo(400);
+        assertThat(getRampShare(center, "south")).isEqualTo(600);
+    }
+
+    private static long getRampShare(CenterFixture center, String region) {
+        return center.getCell(region).findEvent("E1").orElseThrow().getSpec().getRampShareWattsPerMinute();
     }
 }

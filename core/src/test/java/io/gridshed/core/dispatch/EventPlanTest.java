@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -20,6 +21,8 @@ import io.gridshed.protocol.message.DeviceType;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plans and measurements of 100 chargers with a constant load, of which an ordinary event may use 50. */
 class EventPlanTest {
@@ -115,6 +118,81 @@ class EventPlanTest {
     }
 
     @Test
+    void plansInTheUnitOfTheHighestRemainingStep() {
+        EventSpec.Builder spec = createSchedule(0, 40, 1, 10, 60, 0);
+        region.dispatchEvent(spec);
+        runRounds(8);
+
+        EventPlan plan = getEvent().controllerState().getPlan();
+
+        assertThat(plan.getTargetWatts(0)).isEqualTo(10f * RATED_WATTS);
+        assertThat(plan.getSustainedCapacityWatts()).isCloseTo(50.0 * RATED_WATTS, withinPercentage(1));
+    }
+
+    @Test
+    void showsTheShortfallOfALaterOccurrenceInARunningEvent() {
+        region.dispatchEvent(createSchedule(0, 30, 60, 0, 1440, 45, 1500, 0, 2880, 80, 2940, 0));
+        runRounds(1);
+
+        EventPlan plan = getEvent().controllerState().getPlan();
+
+        assertThat(plan.getHasShortfall()).isTrue();
+        assertThat(plan.getSustainableUntilMillis())
+                .isEqualTo(getEvent().getSpec().getStartMillis() + 2880 * MINUTE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 20, 40", "40, 20, 2", "2, 600, 40"})
+    void plansTheReturnOfEveryOccurrence(int firstCount, int gapMinutes, int secondCount) {
+        long largeWindowMillis = quoteReturn(createSchedule(0, 40, 30, 0)).getRampWindowMillis();
+
+        ReturnForecast forecast =
+                quoteReturn(createSchedule(0, firstCount, 30, 0, 30 + gapMinutes, secondCount, 60 + gapMinutes, 0));
+
+        assertThat(forecast.getRampWindowMillis()).isGreaterThan(largeWindowMillis / 2);
+        assertThat(forecast.getRampExcessWattsPerMinute()).isPositive();
+        assertThat(forecast.getFinalReturnWatts())
+                .isBetween((long) firstCount * RATED_WATTS, 4L * firstCount * RATED_WATTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "120, false"})
+    void plansAReturnWithinHalfOfItsGap(int gapMinutes, boolean isExcessExpected) {
+        EventSpec.Builder spec = createSchedule(0, 20, 30, 0, 30 + gapMinutes, 20, 60 + gapMinutes, 0);
+
+        ReturnForecast forecast = quoteReturn(spec.setRestoreWindowMillis(60 * MINUTE_MILLIS));
+
+        assertThat(forecast.getRampExcessWattsPerMinute() > 0).isEqualTo(isExcessExpected);
+    }
+
+    @Test
+    void keepsMeasuringBeforeALaterOccurrence() {
+        region.dispatchEvent(createSchedule(0, 20, 1, 0, 10, 20, 20, 0));
+        runRounds(8);
+
+        for (int round = 0; round < 6; round++) {
+            runRounds(1);
+            assertThat(getEvent().rounds().getLast().measurement().getTimeMillis())
+                    .isEqualTo(region.nowMillis);
+            assertThat(findCurrentWatts(30_000)).isEmpty();
+        }
+    }
+
+    @Test
+    void learnsNothingFromAnEventWithItsOwnAction() {
+        double unmeasuredError = new FleetModel(region.state, DispatchSettings.DEFAULT, null)
+                .getTypeModel(DeviceType.EV_CHARGER)
+                .getGainError();
+        EventSpec.Builder mild = region.createSpec("E1", 20, 50);
+        mild.getActionsBuilder().setCyclingOffPercent(25);
+        region.dispatchEvent(mild);
+        runRounds(60);
+
+        var model = new FleetModel(region.state, DispatchSettings.DEFAULT, null);
+        assertThat(model.getTypeModel(DeviceType.EV_CHARGER).getGainError()).isEqualTo(unmeasuredError);
+    }
+
+    @Test
     void withholdsAMeasurementThatItsOwnCommandsOrItsAgeHaveOutdated() {
         region.dispatchEvent(region.createSpec("E1", 20, 50));
         assertThat(findCurrentWatts(0)).isEmpty();
@@ -168,6 +246,27 @@ class EventPlanTest {
         assertThat(ReboundMeter.isRebounding(
                         getEvent(), region.nowMillis + 3 * MINUTE_MILLIS, DispatchSettings.DEFAULT))
                 .isFalse();
+    }
+
+    /** @param rows pairs of a minute and a device count; the last is the end */
+    private EventSpec.Builder createSchedule(int... rows) {
+        EventSpec.Builder spec = region.createSpec("E1", 1, 50).setRestoreWindowMillis(0);
+        for (int index = 0; index + 2 < rows.length; index += 2) {
+            spec.addSteps(EventSteps.createStep(
+                    region.nowMillis + rows[index] * MINUTE_MILLIS,
+                    region.nowMillis + rows[index + 2] * MINUTE_MILLIS,
+                    (long) rows[index + 1] * RATED_WATTS));
+        }
+        long peakWatts = EventSteps.findPeakWatts(spec.getStepsList(), region.nowMillis);
+        return spec.setTargetWatts(peakWatts)
+                .setTotalTargetWatts(peakWatts)
+                .setEndMillis(spec.getStepsList().getLast().getEndMillis());
+    }
+
+    /** Under a ramp limit of 10 devices a minute. */
+    private ReturnForecast quoteReturn(EventSpec.Builder spec) {
+        spec.getReturnLimitsBuilder().setMaxRampWattsPerMinute(10L * RATED_WATTS);
+        return region.quoteCapacity(spec).getPlan().getReturnForecast();
     }
 
     private Optional<Double> findCurrentWatts(long delayMillis) {

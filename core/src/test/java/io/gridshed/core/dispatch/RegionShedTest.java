@@ -44,6 +44,20 @@ class RegionShedTest {
         assertThat(findShedWatts()).isZero();
     }
 
+    @Test
+    void isNotAgedByAScheduledEvent() {
+        region.enrollDevices(DEVICE_COUNT, 1);
+        region.advanceRound(DEVICE_COUNT);
+        region.dispatchEvent(region.createSpec("E1", 20, 50).setStartMillis(region.nowMillis + 1_800_000));
+        region.nowMillis += 200_000;
+
+        assertThat(RegionShed.sumEvents(region.state.getEvents(), region.nowMillis, DispatchSettings.DEFAULT))
+                .isEqualTo(TelemetryValue.newBuilder()
+                        .setWatts(0)
+                        .setTimeMillis(region.nowMillis)
+                        .build());
+    }
+
     private Double findShedWatts() {
         TelemetryValue shed =
                 RegionShed.sumEvents(region.state.getEvents(), region.nowMillis, DispatchSettings.DEFAULT);

@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import io.gridshed.core.dispatch.RoundSchedule;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.region.AssignmentChange;
@@ -31,7 +32,8 @@ final class EventCountCache {
     /** A scan is not used once rounds and opt-outs have added or released this share of the selected devices. */
     private static final double MAX_CHANGED_FRACTION = 0.01;
 
-    record Figures(EventCounts counts, int assignedHomeCount, int optedOutCount) {}
+    /** @param returnedCount the assigned devices whose time in a restore window or ramp has passed. The homes omit them. */
+    record Figures(EventCounts counts, int returnedCount, int assignedHomeCount, int optedOutCount) {}
 
     private record Scan(
             RegionEvent event, long operatorChangeCount, long timeMillis, Figures figures, AtomicBoolean isReused) {
@@ -95,6 +97,7 @@ final class EventCountCache {
                         .setConfirmedCount(Math.max(0, counts.getConfirmedCount() - releasedCount))
                         .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount() + releasedCount)
                         .build(),
+                scan.figures().returnedCount(),
                 Math.min(
                         scan.figures().assignedHomeCount(),
                         event.assignedDevices().getCardinality()),
@@ -105,12 +108,25 @@ final class EventCountCache {
         long operatorChangeCount = countOperatorChanges();
         long nowMillis = regionTimeMillis.getAsLong();
         EventCounts counts = observations.countEventDevices(event, nowMillis);
+        RoaringBitmap commanded = event.isRunning()
+                ? event.assignedDevices()
+                : Bitmaps.filterBitmap(
+                        event.assignedDevices(),
+                        deviceIndex -> state.getShadows().getCurtailmentEndMillis(deviceIndex) > nowMillis);
+        RoaringBitmap returned = RoaringBitmap.andNot(event.assignedDevices(), commanded);
+        // A device that has missed a ramp or an earlier end stays curtailed until its lease expires.
+        int unconfirmedCount =
+                RoaringBitmap.andCardinality(returned, event.periods().findUnconfirmedDevices());
         var figures = new Figures(
                 counts.toBuilder()
-                        .setUnconfirmedReleaseCount(
-                                counts.getUnconfirmedReleaseCount() + countUnknownLeases(event, nowMillis))
+                        .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount()
+                                + unconfirmedCount
+                                + countUnknownLeases(event, nowMillis))
+                        .setConfirmedCount(
+                                Math.max(0, counts.getConfirmedCount() - returned.getCardinality() + unconfirmedCount))
                         .build(),
-                state.getRegistry().countHomes(event.assignedDevices()),
+                returned.getCardinality(),
+                state.getRegistry().countHomes(commanded),
                 state.findOptedOutDevices(event.getEventId(), event.selectedDevices())
                         .getCardinality());
         scansByEventId.put(

@@ -111,8 +111,8 @@ public final class StatusReader {
     }
 
     RegionEventStatus getEventStatus(RegionEvent event, int afterRoundNumber) {
-        RoaringBitmap assigned = event.assignedDevices();
         EventCountCache.Figures figures = eventCounts.getFigures(event);
+        int assignedCount = Math.max(0, event.assignedDevices().getCardinality() - figures.returnedCount());
         EventCounts counts = figures.counts();
         RegionEventStatus.Builder status = RegionEventStatus.newBuilder()
                 .setSpec(event.getSpec())
@@ -120,9 +120,9 @@ public final class StatusReader {
                 .setIsCancelledLocally(event.isCancelledLocally())
                 .setCancelMillis(event.getCancelMillis())
                 .setSelectedCount(event.selectedDevices().getCardinality())
-                .setAssignedCount(assigned.getCardinality())
+                .setAssignedCount(assignedCount)
                 .setAssignedHomeCount(figures.assignedHomeCount())
-                .setConfirmedCount(counts.getConfirmedCount())
+                .setConfirmedCount(Math.min(assignedCount, counts.getConfirmedCount()))
                 .setCurtailedCount(counts.getCurtailedCount())
                 .setOptedOutCount(figures.optedOutCount())
                 .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount())

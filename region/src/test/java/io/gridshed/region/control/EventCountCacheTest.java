@@ -95,6 +95,21 @@ class EventCountCacheTest {
         assertThat(getCounts().getUnconfirmedReleaseCount()).isEqualTo(1);
     }
 
+    @Test
+    void separatesTheDevicesWhoseTimeInARampHasPassed() {
+        control.applyEntry(control.createEntry()
+                .setEventSpec(
+                        spec.toBuilder().setRevision(2).setIsCancelled(true).setCancelRampMillis(60_000)));
+        nowMillis += 45_000;
+
+        EventCountCache.Figures figures =
+                cache.getFigures(control.getState().findEvent("peak").orElseThrow());
+
+        assertThat(figures.returnedCount()).isBetween(DEVICE_COUNT * 7 / 10, DEVICE_COUNT * 8 / 10);
+        assertThat(figures.assignedHomeCount()).isBetween(1, DEVICE_COUNT - figures.returnedCount());
+        assertThat(figures.counts().getUnconfirmedReleaseCount()).isEqualTo(figures.returnedCount());
+    }
+
     private EventCounts getCounts() {
         return cache.getFigures(control.getState().findEvent("peak").orElseThrow())
                 .counts();

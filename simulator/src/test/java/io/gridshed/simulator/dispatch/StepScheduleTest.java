@@ -19,9 +19,6 @@ class StepScheduleTest {
         var run = new VerifiedLoop(LoopFleet.STEADY, 6000, 1);
         double capacityWatts = submitSchedule(run.loop);
 
-        run.loop.runUntil(5 * STEP_SECONDS - 800);
-        run.region.deliverSpec(EventSteps.getWholeSpec(run.region.getEvent("E1").getSpec()).toBuilder()
-                .build());
         run.loop.runUntil(8 * STEP_SECONDS);
 
         for (int index = 0; index < CAPACITY_FRACTIONS.length; index++) {

@@ -1,0 +1,58 @@
+package io.gridshed.center.reconciliation;
+
+import com.google.common.collect.Maps;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.RampShares;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.RebalanceShares;
+import io.gridshed.server.registry.RegionViews;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Moves the fleet's ramp limit to a region that has been added or has grown, although earlier events hold all of it. One pass lowers
+ * the other shares, and a later one raises that region's, once the others have confirmed.
+ */
+public record RampShareRebalancer(Supplier<ClusterConfig> getConfig, CenterReplica replica) {
+    /** A revision that arrives after the end is refused. */
+    private static final long END_MARGIN_MILLIS = Duration.ofMinutes(1).toMillis();
+
+    /** Returns each region's share in watts per minute, by its present devices. */
+    public Map<String, Long> proposeShares(CenterSettings settings) {
+        Map<String, Double> deviceCounts =
+                replica.readState(CenterState::getDirectory).estimateDeviceCounts();
+        return RampShares.splitLimit(
+                RegionViews.toWatts(settings.maxRampMwPerMinute()),
+                Maps.toMap(getConfig.get().getRegionNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
+    }
+
+    void rebalanceShares() {
+        if (!replica.isLeader()) {
+            return;
+        }
+        List<EventRecord> events = replica.readState(state -> state.getEvents().listUnsealedEvents()).stream()
+                .filter(event ->
+                        !event.getIsCancelled() && replica.getEpochMillis() + END_MARGIN_MILLIS < event.getEndMillis())
+                .toList();
+        if (events.isEmpty()) {
+            return;
+        }
+        Map<String, Long> proposed =
+                proposeShares(getConfig.get().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT));
+        RebalanceShares request = RebalanceShares.newBuilder()
+                .addAllRampEventIds(events.stream().map(EventRecord::getEventId).toList())
+                .putAllRampShareWattsPerMinute(proposed)
+                .build();
+        if (events.stream().anyMatch(event -> RampShares.isOutdated(event, proposed))
+                && replica.readState(
+                        state -> !state.getEvents().planRampShares(request).isEmpty())) {
+            replica.appendEntry(CenterEntry.newBuilder().setRebalanceShares(request));
+        }
+    }
+}
