@@ -16,6 +16,7 @@ import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemException;
@@ -492,6 +493,29 @@ class ReconciliationTest {
                 .isInstanceOfSatisfying(
                         ProblemException.class,
                         e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
+    }
+
+    @Test
+    void dividesTheLimitOfAFeederInTwoRegions() throws IOException {
+        importFile(services, """
+                device_id,region,device_type,rated_kw,feeder
+                d1,north,battery,5,shared
+                d2,north,battery,5,shared
+                d3,north,battery,5,shared
+                d4,south,battery,5,shared
+                d5,south,battery,5,own
+                """.getBytes(UTF_8));
+        services.feeders()
+                .importLimits(RegistryCluster.createUpload(
+                        createCaller("limits"),
+                        "feeders.csv",
+                        "feeder,max_rebound_mw\nshared,1\nown,1\n",
+                        ColumnMapping.EMPTY));
+
+        createEvent();
+
+        assertThat(south.events.get("E1").getFeederFractions().getFractionsMap())
+                .isEqualTo(Map.of("shared", 0.25));
     }
 
     @Test

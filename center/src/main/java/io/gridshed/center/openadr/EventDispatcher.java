@@ -210,7 +210,11 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                     .setReplacesAllSteps(true)
                     .setEndMillis(steps.isEmpty() ? current.getEndMillis() : computeEndMillis(steps, startMillis))
                     .setPriority(getPriority(event));
-            findGuardLimits(program).ifPresent(amend::setGuardLimits);
+            // The steps of an open-ended shed that resumes include the time before it.
+            long pastMillis = Math.max(0, link.getOpenEndedStartMillis() - current.getStartMillis());
+            findGuardLimits(program)
+                    .map(limits -> limits.toBuilder().setMaxDurationMillis(limits.getMaxDurationMillis() + pastMillis))
+                    .ifPresent(amend::setGuardLimits);
             if (nextShed.isPresent()) {
                 quoter.prepareScopeChange(current, resolveScope(event, program), operation);
             }

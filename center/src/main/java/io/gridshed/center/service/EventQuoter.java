@@ -76,6 +76,7 @@ public final class EventQuoter {
     private final RegionLinks links;
     private final HomeSizeCache homeSizes;
     private final ReturnQuoter returns;
+    private final FeederLimitSplitter feederLimits;
 
     /** The regions that hold devices in an event's scope or, if there are none, the reason. */
     private record ScopeResolution(Set<String> regions, Optional<String> error) {}
@@ -86,6 +87,7 @@ public final class EventQuoter {
         this.settings = settings;
         this.replica = replica;
         this.links = links;
+        feederLimits = new FeederLimitSplitter(replica);
         returns = new ReturnQuoter(
                 links,
                 getConfig.get().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT),
@@ -443,6 +445,7 @@ public final class EventQuoter {
         }
         Long restoreWindowS = request.restoreWindowS();
         return returns.setShape(draft, request.getLoadShape())
+                .putAllFeederFractions(feederLimits.getFractions())
                 .putAllRampShareWattsPerMinute(new RampShareRebalancer(getConfig, replica).proposeShares(settings))
                 .setRestoreWindowMillis(
                         restoreWindowS == null ? computeDefaultWindowMillis(draft) : restoreWindowS * 1000)

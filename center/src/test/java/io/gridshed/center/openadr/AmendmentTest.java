@@ -312,6 +312,19 @@ class AmendmentTest {
     }
 
     @Test
+    void resumesAnOpenEndedShedAfterAnAmendmentToZero() {
+        String eventId = createEvent(createDocument(500).put("duration", "P9999Y"));
+        center.advanceMinutes(5);
+        replaceEvent(eventId, createDocument(0).put("duration", "P9999Y"));
+        center.advanceMinutes(2);
+
+        assertThat(replaceEvent(eventId, createDocument(500).put("duration", "P9999Y"))
+                        .status())
+                .isEqualTo(200);
+        center.awaitTarget(eventId, 250_000);
+    }
+
+    @Test
     void keepsTheOpenEndedBoundThroughAmendments() {
         ObjectNode document = createDocument(500).put("duration", "P9999Y");
         String eventId = createEvent(document);

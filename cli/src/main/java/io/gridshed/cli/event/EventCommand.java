@@ -127,7 +127,8 @@ public final class EventCommand {
         @Option(
                 names = "--start",
                 paramLabel = "TIME",
-                description = "The new start of an event that has not begun. The end does not move with it.")
+                description =
+                        "The new start of an event that has not begun. The steps move with it, and the end does not.")
         private @Nullable String start;
 
         @Option(names = "--end", paramLabel = "TIME", description = "The new end.")
@@ -156,10 +157,11 @@ public final class EventCommand {
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
             LocalTimes times = getTimes();
+            Scope scope = createScope(client);
             EventSummary event = null;
             if (LocalTimes.isLocal(start) || LocalTimes.isLocal(end) || stepsFile != null) {
                 event = client.getEventStatus(eventId).event();
-                times = times.selectRegions(event.sharesMw().keySet());
+                times = times.selectAmendedRegions(event.sharesMw().keySet(), event.scope(), scope);
             }
             Instant startTime = times.parseTime("--start", start, event == null ? null : event.start());
             Instant endTime = startTime == null && event != null
@@ -175,7 +177,7 @@ public final class EventCommand {
                     commandLimitPercent,
                     isConfirmed,
                     steps,
-                    createScope(client),
+                    scope,
                     priority,
                     shape.maxReboundMw,
                     shape.maxRampMwPerMinute,

@@ -1,6 +1,7 @@
 package io.gridshed.cli.operator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import io.gridshed.client.config.ClusterConfig;
@@ -8,6 +9,7 @@ import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.Scope;
 import io.gridshed.server.console.Session;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,20 @@ public final class LocalTimes {
     /** Without {@code selectedRegions}, a command concerns all regions at the center, and else the site's own. */
     public LocalTimes selectRegions(@Nullable Collection<String> selectedRegions) {
         return selectedRegions == null ? this : new LocalTimes(session, selectedRegions);
+    }
+
+    /** Selects the regions that an event with shares in {@code shareRegions} can concern once it has the scope {@code amended}. */
+    public LocalTimes selectAmendedRegions(Collection<String> shareRegions, Scope present, @Nullable Scope amended) {
+        Scope scope = requireNonNullElse(amended, present);
+        List<String> named = scope.regions();
+        boolean keepsRegions = Objects.equals(named, present.regions())
+                && Objects.equals(scope.feeders(), present.feeders())
+                && Objects.equals(scope.substations(), present.substations());
+        return keepsRegions
+                ? selectRegions(shareRegions.stream()
+                        .filter(region -> named == null || named.contains(region))
+                        .toList())
+                : selectRegions(named);
     }
 
     /** Returns whether {@code text} is present and has no UTC offset. */
@@ -82,12 +99,24 @@ public final class LocalTimes {
         }
     }
 
-    /** Parses an event's new end. A time without a date is on the day of {@code end}, or the day before if that is nearer and after {@code start}. */
+    /** Parses an event's new end. A time without a date is on the day of {@code end}, or the day before if that is nearer and after {@code start}.
+     * It is refused if the event has that time on two days. */
     public @Nullable Instant parseAmendedEnd(String option, @Nullable String text, Instant start, Instant end) {
         Instant sameDay = parseTime(option, text, end);
-        if (sameDay == null || !sameDay.isAfter(end.plus(Duration.ofHours(12)))) {
+        if (sameDay == null || !TIME_OF_DAY.matcher(requireNonNull(text)).matches()) {
             return sameDay;
         }
+        Instant nearest = sameDay.isAfter(end.plus(Duration.ofHours(12)))
+                ? parseDayBefore(option, text, start, end, sameDay)
+                : sameDay;
+        Checks.checkInput(
+                !nearest.atZone(getOutputZone()).minusDays(1).toInstant().isAfter(start),
+                "%s='%s' is ambiguous, because the event runs on several days; write it as in '2026-07-01 %s'"
+                        .formatted(option, text, text));
+        return nearest;
+    }
+
+    private Instant parseDayBefore(String option, String text, Instant start, Instant end, Instant sameDay) {
         Instant dayBefore = requireNonNull(
                 parseTime(option, text, end.atZone(getOutputZone()).minusDays(1).toInstant()));
         return dayBefore.isAfter(start) ? dayBefore : sameDay;

@@ -3,6 +3,7 @@ package io.gridshed.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.client.operator.Scope;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.console.Session;
 import java.time.Instant;
@@ -52,5 +53,30 @@ class LocalTimesTest {
         assertThat(north.parseAmendedEnd("--end", "14:00", start, end)).isEqualTo("2026-07-02T19:00:00Z");
         assertThat(north.parseAmendedEnd("--end", "2026-07-02 23:30", start, end))
                 .isEqualTo("2026-07-03T04:30:00Z");
+    }
+
+    @Test
+    void refusesAnEndWithoutADateThatAnEventHasOnTwoDays() {
+        Instant start = Instant.parse("2026-07-01T16:00:00-05:00");
+
+        assertThatThrownBy(() -> times.selectRegions(List.of("north"))
+                        .parseAmendedEnd("--end", "17:00", start, Instant.parse("2026-07-02T19:00:00-05:00")))
+                .hasMessageContaining("several days");
+    }
+
+    @Test
+    void takesTheZoneOfAnAmendsNewScope() {
+        Scope north = Scope.ofRegion("north");
+        List<String> shares = List.of("north");
+
+        assertThat(times.selectAmendedRegions(shares, north, Scope.ofRegion("west"))
+                        .parseTime("--start", "19:40"))
+                .isEqualTo("2026-07-02T01:40:00Z");
+        assertThat(times.selectAmendedRegions(List.of("north", "west"), north, null)
+                        .parseTime("--start", "19:40"))
+                .isEqualTo("2026-07-02T00:40:00Z");
+        assertThatThrownBy(() ->
+                        times.selectAmendedRegions(shares, north, Scope.ALL).parseTime("--start", "19:40"))
+                .hasMessageContaining("ambiguous");
     }
 }

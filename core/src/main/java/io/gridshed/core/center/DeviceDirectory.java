@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
@@ -21,6 +23,8 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -187,6 +191,21 @@ public final class DeviceDirectory {
                         .filter(name ->
                                 !RoaringBitmap.intersects(matchedValues, table.findNameValues(field, List.of(name))))
                         .toList());
+    }
+
+    /** Returns the number of devices of each of {@code feeders} in each region. */
+    public Map<String, Multiset<String>> countFeederDevices(Collection<String> feeders) {
+        Int2ObjectMap<Multiset<String>> regionsByValue = new Int2ObjectOpenHashMap<>();
+        Map<String, Multiset<String>> regionsByFeeder = new TreeMap<>();
+        for (int index : table.findDevicesByName(DeviceField.FEEDER, feeders)) {
+            int value = table.getValue(DeviceField.FEEDER, index);
+            if (!regionsByValue.containsKey(value)) {
+                regionsByValue.put(value, HashMultiset.create());
+                regionsByFeeder.put(table.getName(DeviceField.FEEDER, index), regionsByValue.get(value));
+            }
+            regionsByValue.get(value).add(getFinalRegion(index));
+        }
+        return regionsByFeeder;
     }
 
     /** Returns whether any device has {@code program}. */

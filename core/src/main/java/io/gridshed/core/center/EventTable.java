@@ -205,6 +205,9 @@ public final class EventTable {
                 .setIsCancelRampLimited(event.getIsCancelled() && !event.getIsCancelImmediate())
                 .setRampShareWattsPerMinute(event.getRampShareWattsPerMinuteOrDefault(region, 0))
                 .setPrecoolMillis(event.getPrecoolMillis());
+        if (event.containsFeederFractions(region)) {
+            spec.setFeederFractions(event.getFeederFractionsOrThrow(region));
+        }
         if (event.hasReturnLimits()) {
             spec.setReturnLimits(event.getReturnLimits());
         }

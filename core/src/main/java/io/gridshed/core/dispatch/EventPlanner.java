@@ -212,17 +212,17 @@ record EventPlanner(
 
     /** The forecast has the loads of the first occurrence in {@code grid}, which the ramp budget needs, and the bounds of all. */
     private EventPlan.Builder solvePlan(PlanGrid grid, PlanSolver solver, Progress progress) {
-        EventPlan.Builder plan = planLastReturn(grid, solver);
+        EventPlan.Builder plan = planLastReturn(grid, solver, progress);
         return plan.setReturnForecast(Stream.concat(
                         PlanSchedule.listEarlierEnds(spec, grid, settings).stream()
-                                .map(part -> planLastReturn(part, createSolver(part, progress))
+                                .map(part -> planLastReturn(part, createSolver(part, progress), progress)
                                         .getReturnForecast()),
                         Stream.of(plan.getReturnForecast()))
                 .reduce(PlanMerger::addLaterReturn)
                 .orElseThrow());
     }
 
-    private EventPlan.Builder planLastReturn(PlanGrid grid, PlanSolver solver) {
+    private EventPlan.Builder planLastReturn(PlanGrid grid, PlanSolver solver, Progress progress) {
         PlanSolver.Solution solution = solver.createPlan(getPeakWatts());
         EventSpec planned = spec.toBuilder()
                 .setStartMillis(grid.startMillis() > nowMillis ? grid.startMillis() : spec.getStartMillis())
@@ -230,7 +230,7 @@ record EventPlanner(
                 .setRestoreWindowMillis(EventSteps.computeRestoreWindowMillis(
                         EventSteps.getWholeSpec(spec), grid.endMillis(), nowMillis))
                 .build();
-        new ReturnPlanner(state, settings, planned, pools.strata())
+        new ReturnPlanner(state, settings, planned, progress.assigned(), pools, supply)
                 .addReturn(solution.plan(), solution.first(), solution.last());
         return solution.plan().setTimeMillis(nowMillis);
     }

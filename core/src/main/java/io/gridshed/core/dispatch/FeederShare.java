@@ -7,17 +7,20 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FeederFractions;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A feeder that has a rebound limit, and its part of an event's rebound. Selection and the order of return are random, so
- * a feeder that returns over some window has that fraction of what the whole region would have.
+ * A feeder that has a rebound limit, and its part of an event's rebound. The order of return is random, so a feeder that
+ * returns over some window has that fraction of what the whole region would have.
  *
  * @param devices the event's devices on the feeder
  * @param limitWatts the event's part of the feeder's limit
@@ -30,21 +33,29 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
     private static final double NOISE_RATIO = 1.75;
 
     /**
-     * Returns the limited feeders that have some of {@code devices}.
+     * Returns the limited feeders that have some of the selection.
      *
-     * @param devices the selected devices or, before the selection, the candidates
+     * @param getSelection called only if a feeder has a limit
      * @param model the devices at the end of {@code spec}
      */
     static List<FeederShare> listShares(
-            RegionState state, DispatchSettings settings, EventSpec spec, RoaringBitmap devices, ReturnModel model) {
+            RegionState state,
+            DispatchSettings settings,
+            EventSpec spec,
+            Supplier<ExpectedSelection> getSelection,
+            ReturnModel model) {
         Map<String, Long> limits = state.getFeederLimits();
         if (limits.isEmpty()) {
             return List.of();
         }
         DeviceRegistry registry = state.getRegistry();
+        ExpectedSelection selection = getSelection.get();
+        RoaringBitmap devices = selection.devices();
+        IntToDoubleFunction getWeight = selection.getWeight();
         var totalRatedWatts = new double[DeviceType.ALL.size()];
         devices.forEach((int deviceIndex) ->
-                totalRatedWatts[registry.getDeviceType(deviceIndex).ordinal()] += registry.getRatedWatts(deviceIndex));
+                totalRatedWatts[registry.getDeviceType(deviceIndex).ordinal()] +=
+                        getWeight.applyAsDouble(deviceIndex) * registry.getRatedWatts(deviceIndex));
         double[] usedRatedWatts = DeviceType.ALL.stream()
                 .mapToDouble(model::getCurtailedRatedWatts)
                 .toArray();
@@ -62,15 +73,21 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
             for (int deviceIndex : members.toArray()) {
                 int type = registry.getDeviceType(deviceIndex).ordinal();
                 double ratedWatts = registry.getRatedWatts(deviceIndex);
-                double probability = Math.min(1, usedRatedWatts[type] / Math.max(1, totalRatedWatts[type]));
-                fraction += typeFractions[type] * ratedWatts / Math.max(1, totalRatedWatts[type]);
+                double weightPerWatt =
+                        getWeight.applyAsDouble(deviceIndex) / Math.max(Double.MIN_NORMAL, totalRatedWatts[type]);
+                double probability = Math.min(1, usedRatedWatts[type] * weightPerWatt);
+                fraction += typeFractions[type] * ratedWatts * weightPerWatt;
                 usedCount += probability;
                 variance += probability * ratedWatts * ratedWatts;
             }
             if (fraction > 0) {
                 double ownFraction = usedCount / (usedCount + RoaringBitmap.andCardinality(all, usedByOthers));
                 shares.add(new FeederShare(
-                        feeder, members, fraction, ownFraction * limitWatts, NOISE_RATIO * Math.sqrt(variance)));
+                        feeder,
+                        members,
+                        fraction,
+                        ownFraction * getRegionFraction(spec, feeder) * limitWatts,
+                        NOISE_RATIO * Math.sqrt(variance)));
             }
         });
         return shares;
@@ -111,6 +128,11 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
     /** Returns the rebound of the whole region at which the feeder reaches its limit. */
     double getRegionLimitWatts() {
         return Math.max(limitWatts / 2, limitWatts - noiseWatts) / fraction;
+    }
+
+    private static double getRegionFraction(EventSpec spec, String feeder) {
+        FeederFractions fractions = spec.getFeederFractions();
+        return fractions.getFractionsOrDefault(feeder, fractions.getFractionsOrDefault("", 1));
     }
 
     /** Returns the devices of the other events that rebound between the end and the hard end of {@code spec}. */

@@ -101,7 +101,13 @@ final class ReturnController {
         forecast.setPeakReboundWatts((long) peakWatts)
                 .clearFeederExcesses()
                 .addAllFeederExcesses(FeederShare.listExcesses(
-                        FeederShare.listShares(state, settings, cancelled, event.selectedDevices(), model),
+                        FeederShare.listShares(
+                                state,
+                                settings,
+                                cancelled,
+                                () -> ExpectedSelection.fromEndedEvent(
+                                        event, Math.min(spec.getEndMillis(), event.getCancelMillis())),
+                                model),
                         cancelled,
                         peaks,
                         peakWatts));
@@ -116,7 +122,8 @@ final class ReturnController {
         }
         ReturnModel model = replayTraces(spec.getEndMillis());
         var peaks = new WindowPeaks(state, settings, spec, event.selectedDevices(), model);
-        List<FeederShare> feeders = FeederShare.listShares(state, settings, spec, event.selectedDevices(), model);
+        List<FeederShare> feeders = FeederShare.listShares(
+                state, settings, spec, () -> ExpectedSelection.fromEndedEvent(event, spec.getEndMillis()), model);
         double trustedFraction = Math.min(
                 1,
                 0.5

@@ -8,15 +8,23 @@ import io.gridshed.core.region.RampBudget;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.Arrays;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Plans the return of an event's load: the part of its plan after the end, the windows that its limits need, and their excesses.
  *
  * @param spec has the start, the end and the restore window of the plan
  */
-record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spec, Strata strata) {
+record ReturnPlanner(
+        RegionState state,
+        DispatchSettings settings,
+        EventSpec spec,
+        RoaringBitmap assigned,
+        DevicePools pools,
+        SupplyCurve supply) {
     /** The share of a rebound limit that a controlled return aims at. */
     static final double AIMED_LIMIT_FRACTION = 0.9;
 
@@ -40,14 +48,26 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
         budget.addRamp(forecast);
         forecast.setRampWindowMillis(budget.computeWindowMillis(forecast.build()));
 
-        var peaks = new WindowPeaks(state, settings, spec, strata.getCandidates(), last);
+        var peaks = new WindowPeaks(state, settings, spec, pools.strata().getCandidates(), last);
         double limitWatts = ReturnLimitShares.getReboundLimitWatts(spec);
         ReturnModel.Curve curve = simulateReturn(last, peaks, limitWatts);
         for (int step = 0; step < curve.shedWatts().length; step++) {
             plan.addDurationMillis(curve.boundariesMillis()[step + 1] - curve.boundariesMillis()[step])
                     .addShedWatts((float) curve.shedWatts()[step]);
         }
-        List<FeederShare> feeders = FeederShare.listShares(state, settings, spec, strata.getCandidates(), last);
+        List<FeederShare> feeders = FeederShare.listShares(
+                state,
+                settings,
+                spec,
+                () -> ExpectedSelection.fromSupply(
+                        state.getRegistry(),
+                        assigned,
+                        pools,
+                        supply,
+                        DeviceType.ALL.stream()
+                                .mapToDouble(last::getCurtailedRatedWatts)
+                                .sum()),
+                last);
         long windowMillis = feeders.stream()
                 .mapToLong(feeder -> feeder.findWindowMillis(peaks))
                 .reduce(Double.isFinite(limitWatts) ? peaks.findWindowMillis(limitWatts) : 0, Math::max);
@@ -65,7 +85,7 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
     }
 
     private long findLargestGroupWatts() {
-        return state.getRegistry().listVendorGroups(strata.getCandidates()).stream()
+        return state.getRegistry().listVendorGroups(pools.strata().getCandidates()).stream()
                 .mapToLong(members -> members.stream()
                         .mapToLong(state.getRegistry()::getRatedWatts)
                         .sum())
