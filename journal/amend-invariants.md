@@ -38,4 +38,5 @@ An amend that can raise the return of an event with limits waits for the regions
 | `model/resume.pml`, and the P4 check that a region does not resume after 15 minutes without contact | Removed with the confirmations. P9 now requires rounds in every occurrence of a cut-off region; `StepPromisesTest`, `EventStepsTest` and `ServerTest` expect the resume |
 | `AmendmentTest`: an OpenADR event resumes after an operator's earlier end | It runs no later step |
 | `EventAmendmentTest`: a later end deletes a last step of 0, and a new start deletes steps | They stay, and shift |
+| `ApprovalTest`: a narrower scope is held for approval | It runs at once, and a wider one is held |
 | `RandomRevisionsTest` allowed a share of 0 after a change of scope in a partition | The exception is gone |

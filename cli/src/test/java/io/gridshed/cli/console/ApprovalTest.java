@@ -93,7 +93,8 @@ class ApprovalTest {
         assertThat(readRegionalTargetMw("first")).isEqualTo(6);
         cluster.runForJson("event approve", holdRequest(formatCreation("second", 9)), "--token-file", approverToken);
 
-        holdRequest("event amend second --confirm --device-type battery");
+        cluster.runForJson("event amend second --confirm --device-type battery");
+        holdRequest("event amend second --confirm --all-devices");
         cluster.runForJson(
                 "event amend second --confirm --target-mw 8 --end",
                 Instant.now().plus(Duration.ofMinutes(30)));

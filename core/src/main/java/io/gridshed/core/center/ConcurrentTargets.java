@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.region.EventScopes;
 import io.gridshed.core.region.proto.EventStep;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,7 @@ final class ConcurrentTargets {
     /** Returns the highest sum at a time at which {@code revised} asks for more than its present revision, or else 0. */
     static long computeRaisedWatts(EventTable events, EventRecord revised, long nowMillis) {
         Optional<EventRecord> current =
-                events.findEvent(revised.getEventId()).filter(event -> !isWidened(event, revised));
+                events.findEvent(revised.getEventId()).filter(event -> !isWidened(event, revised, events.isVersion5()));
         List<EventRecord> concurrent = Stream.concat(
                         Stream.of(revised),
                         events.listUnsealedEvents().stream()
@@ -43,15 +44,19 @@ final class ConcurrentTargets {
     }
 
     /** Returns whether the amend can reach further homes or times, or act more strongly. It then counts as a new event. */
-    private static boolean isWidened(EventRecord current, EventRecord revised) {
+    private static boolean isWidened(EventRecord current, EventRecord revised, boolean isVersion5) {
+        boolean isInScope = isVersion5
+                ? revised.getScope().equals(current.getScope())
+                        && revised.getNamedRegionsList().equals(current.getNamedRegionsList())
+                : EventScopes.isWithin(revised.getScope(), current.getScope())
+                        && EventScopes.isSubset(revised.getNamedRegionsList(), current.getNamedRegionsList());
         return getBeginMillis(revised) < getBeginMillis(current)
                 || revised.getEndMillis() > current.getEndMillis()
                 || EventTable.computeScheduledHardEndMillis(revised) > EventTable.computeScheduledHardEndMillis(current)
                 || revised.getPrecoolMillis() > current.getPrecoolMillis()
                 || revised.getCommandLimitPercent() > current.getCommandLimitPercent()
                 || !revised.getActions().equals(current.getActions())
-                || !revised.getScope().equals(current.getScope())
-                || !revised.getNamedRegionsList().equals(current.getNamedRegionsList());
+                || !isInScope;
     }
 
     private static long getWatts(EventRecord event, long timeMillis) {
