@@ -6,6 +6,8 @@
 
 **Fix.** The special cases are gone ([invariants](../amend-invariants.md)). The guard reads the start that the steps give.
 
+**Wrong guess.** The shifted steps were taken to give the new start. The property test found that they do not if all are 0.
+
 **Cost.** To extend a shed that a last step of 0 ends, give steps.
 
 **Tests.** `AmendedEventPropertyTest`, `EventAmendmentTest`, `AmendGuardTest` and `AmendmentTest.runsNoStepAfterAnOperatorsEarlierEnd`.

@@ -47,7 +47,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isStatusFailing;
-    volatile boolean isEventStatusFailing;
+    public volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
     /** Of an event to the region, and of its local actions to the center. */
     volatile Duration deliveryDuration = Duration.ZERO;

@@ -105,6 +105,7 @@ class AmendGuardTest {
         createEvent("target_mw: 1, end: @60");
         center.secondRegion.setCutOff(true);
 
+        center.secondRegion.isEventStatusFailing = true;
         amendEvent("target_mw: 1.6");
         assertThat(getStatus().shortfallMw()).isEqualTo(0.3);
 

@@ -103,6 +103,10 @@ public final class EventAmendment {
             event.setPriority(request.getPriority());
         }
         if (request.getReplacesAllSteps() || request.getStepsCount() > 0 || current.getStepsCount() > 0) {
+            if (changesStart() && !isVersion5) {
+                // No step gives the start if all are 0.
+                event.setStartMillis(Math.max(request.getStartMillis(), nowMillis));
+            }
             EventSchedules.setSteps(event, listAmendedSteps(), hasBegun(), nowMillis);
             if (!isVersion5) {
                 shortenRampIn();

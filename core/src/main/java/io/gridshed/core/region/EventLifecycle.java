@@ -75,8 +75,8 @@ final class EventLifecycle {
             return amendEvent(tracked, createRunningRevision(whole));
         }
         StepSelector selector = createSelector(whole);
-        Optional<EventSpec> continued =
-                selector.selectContinuedStep(event.getSpec()).filter(_ -> event.isRunning());
+        Optional<EventSpec> continued = selector.selectContinuedStep(event.getSpec())
+                .filter(step -> event.isRunning() && (data.version.isVersion5() || !selector.skipsFirstStart(step)));
         if (continued.isPresent()) {
             return amendEvent(tracked, createRunningRevision(continued.get()));
         }

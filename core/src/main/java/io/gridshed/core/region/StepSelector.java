@@ -63,6 +63,11 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
                         present.getPosition()));
     }
 
+    /** Returns whether {@code step} would give a later occurrence the ramp-in and the pre-cooling of the first. */
+    boolean skipsFirstStart(EventSpec step) {
+        return EventSteps.hasFirstStart(step) && Math.max(timeMillis, whole.getStartMillis()) < step.getStartMillis();
+    }
+
     /** Returns {@code present} with an occurrence that ends now at the latest. No device's return moves later. */
     EventSpec stopOccurrence(EventSpec present) {
         long endMillis = Math.min(present.getEndMillis(), timeMillis);

@@ -52,7 +52,10 @@ class AmendedEventPropertyTest {
     private ScheduleModel model = new ScheduleModel(new TreeMap<>(), 0, 0, 0);
 
     static LongStream streamSeeds() {
-        return LongStream.range(0, Long.getLong("gridshed.seedCount", 300));
+        // In seed 3369, a cut-off region misses an amended first occurrence. In 8327, an event without a shed is
+        // postponed.
+        return LongStream.concat(
+                LongStream.of(3369, 8327), LongStream.range(0, Long.getLong("gridshed.seedCount", 300)));
     }
 
     @ParameterizedTest

@@ -107,6 +107,7 @@ final class ModelledRegion {
         }
         confirmStates();
         checkTarget();
+        checkDevices();
         findEvent().ifPresent(present -> {
             if (present.isRunning()) {
                 runRound(present);
