@@ -135,7 +135,12 @@ abstract class Attachment {
 
     final CompletableFuture<LinkRequest.Answer> sendRequest(
             LinkRequest.Kind kind, UnaryOperator<DeviceRequest.Builder> setContent) {
-        return cell.sendRequest(profile.deviceId(), kind, () -> setContent.apply(createRequest()));
+        return sendRequest(cell, kind, setContent);
+    }
+
+    final CompletableFuture<LinkRequest.Answer> sendRequest(
+            CellClient target, LinkRequest.Kind kind, UnaryOperator<DeviceRequest.Builder> setContent) {
+        return target.sendRequest(profile.deviceId(), kind, () -> setContent.apply(createRequest()));
     }
 
     final void sendStatus(LinkStatus.Builder status) {

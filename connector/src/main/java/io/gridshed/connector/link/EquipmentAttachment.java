@@ -41,6 +41,11 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     private final boolean hasConnection;
     private final Runnable removalListener;
     private final long attachMillis;
+    private final RegisterTransfer registerTransfer = new RegisterTransfer(this);
+
+    /** Completes with {@link #hasSynced}. Until then, the cell may be one that the device has left. */
+    private final CompletableFuture<Void> firstSync = new CompletableFuture<>();
+
     private final AtomicBoolean isRefreshPending = new AtomicBoolean();
 
     private volatile @Nullable DirectiveState state;
@@ -196,7 +201,8 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
 
     @Override
     public CompletableFuture<RegisterSet> mergeRegisters(RegisterSet additions) {
-        return context.thread().submitOperation(() -> ReadingUpload.mergeRegisters(this, additions));
+        return context.thread()
+                .submitOperation(() -> firstSync.thenCompose(_ -> registerTransfer.mergeRegisters(additions)));
     }
 
     @Override
@@ -262,6 +268,7 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
                 return;
             }
             hasSynced = true;
+            firstSync.complete(null);
             notifyListener();
         }
     }

@@ -2,7 +2,6 @@ package io.gridshed.connector.link;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.connector.api.CellUnavailableException;
-import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.UploadResult;
@@ -23,13 +22,11 @@ final class ReadingUpload {
         this.chunks = new ArrayDeque<>(chunks);
     }
 
-    static CompletableFuture<RegisterSet> mergeRegisters(Attachment attachment, RegisterSet additions) {
-        return sendRequest(attachment, request -> request.setMergeRegisters(additions.toBytes()))
-                .thenApply(response -> RegisterSet.parseBytes(response.getRegisters()));
-    }
-
     static CompletableFuture<UploadResult> sendChunk(Attachment attachment, ReadingChunk chunk) {
-        return sendRequest(attachment, request -> request.setReadingChunk(ByteString.copyFrom(chunk.getEncoded())))
+        return sendRequest(
+                        attachment,
+                        attachment.getCell(),
+                        request -> request.setReadingChunk(ByteString.copyFrom(chunk.getEncoded())))
                 .thenApply(DeviceResponse::getUpload);
     }
 
@@ -60,15 +57,18 @@ final class ReadingUpload {
         return sendNextPart();
     }
 
-    private static CompletableFuture<DeviceResponse> sendRequest(
-            Attachment attachment, UnaryOperator<DeviceRequest.Builder> setContent) {
-        return attachment.sendRequest(LinkRequest.Kind.READINGS, setContent).thenApply(answer -> {
-            if (answer.response().hasFailure()) {
-                throw new CellUnavailableException("A request of device_id=%s got failure=%s"
-                        .formatted(
-                                attachment.profile.deviceId(), answer.response().getFailure()));
-            }
-            return answer.response();
-        });
+    static CompletableFuture<DeviceResponse> sendRequest(
+            Attachment attachment, CellClient cell, UnaryOperator<DeviceRequest.Builder> setContent) {
+        return attachment
+                .sendRequest(cell, LinkRequest.Kind.READINGS, setContent)
+                .thenApply(answer -> {
+                    if (answer.response().hasFailure()) {
+                        throw new CellUnavailableException("A request of device_id=%s got failure=%s"
+                                .formatted(
+                                        attachment.profile.deviceId(),
+                                        answer.response().getFailure()));
+                    }
+                    return answer.response();
+                });
     }
 }

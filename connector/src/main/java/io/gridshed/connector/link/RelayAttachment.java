@@ -3,6 +3,7 @@ package io.gridshed.connector.link;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.gateway.link.LinkCommands;
 import io.gridshed.gateway.link.proto.CurrentState;
+import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.LinkCommand;
 import io.gridshed.gateway.link.proto.LinkStatus;
 import io.gridshed.gateway.link.proto.LinkSync;
@@ -126,10 +127,11 @@ final class RelayAttachment extends Attachment {
                                 .setStatus(status)
                                 .setBufferedReadingCount(request.bufferedReadingCount())
                                 .setIsUrgent(request.roundTripMillis() == 0))
-                .thenAccept(answer -> {
-                    CurrentState current = answer.response().getCurrent();
+                .handle((answer, failure) -> failure == null ? answer.response() : DeviceResponse.getDefaultInstance())
+                .thenAccept(response -> {
+                    CurrentState current = response.getCurrent();
                     long writeByMillis = current.getCommand().getWriteByMs() + MAX_TRANSIT_MILLIS;
-                    if (answer.response().hasCurrent()
+                    if (response.hasCurrent()
                             && context.thread().getNowMillis() + MIN_WRITE_MARGIN_MILLIS < writeByMillis) {
                         replies.sendReply(
                                 new Downlink.SyncResponse(sync.requestId(), createReply(request, current)),

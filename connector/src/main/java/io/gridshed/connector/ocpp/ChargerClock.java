@@ -17,7 +17,7 @@ public final class ChargerClock {
 
     enum SampleTiming {
         CURRENT,
-        /** The charger kept the sample while it was offline. */
+        /** The charger has kept the sample for a while, or the bounds of region time cannot show that it has not. */
         QUEUED,
         INVALID
     }
@@ -27,6 +27,7 @@ public final class ChargerClock {
     private long unverifiedSinceMillis;
 
     private boolean isBehind;
+    private boolean isInvalid;
 
     // The latest consecutive late samples that had the same age.
     private int equalAgeCount;
@@ -46,6 +47,16 @@ public final class ChargerClock {
         return !isVerified && runtime.getMonotonicMillis() - unverifiedSinceMillis >= VERIFICATION_TIMEOUT_MILLIS;
     }
 
+    /** Returns whether the samples prove an error. Otherwise an unverified clock may be right, and its samples delayed. */
+    boolean isWrong() {
+        return isBehind || isInvalid;
+    }
+
+    /** Records that the connector has held up the charger's queue, which can give consecutive samples the same age. */
+    void recordStall() {
+        equalAgeCount = 0;
+    }
+
     void revokeVerification() {
         if (isVerified) {
             isVerified = false;
@@ -55,9 +66,12 @@ public final class ChargerClock {
 
     /** @param roundTripMillis of the connection. That much of a sample's age is no evidence of a slow clock. */
     SampleTiming recordTimestamp(long timestampMillis, TimeBounds arrival, long roundTripMillis) {
-        long ageMillis = arrival.upperMillis() - timestampMillis;
-        boolean isImpossible = timestampMillis == 0 || timestampMillis > arrival.lowerMillis() + TOLERANCE_MILLIS;
-        if (!isImpossible && ageMillis <= TOLERANCE_MILLIS) {
+        long ageMillis = arrival.lowerMillis() - timestampMillis;
+        boolean isImpossible = timestampMillis == 0 || timestampMillis > arrival.upperMillis() + TOLERANCE_MILLIS;
+        isInvalid = isImpossible;
+        if (!isImpossible
+                && ageMillis >= -TOLERANCE_MILLIS
+                && arrival.upperMillis() - timestampMillis <= TOLERANCE_MILLIS) {
             isVerified = true;
             isBehind = false;
             equalAgeCount = 0;

@@ -7,10 +7,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.util.concurrent.Future;
@@ -26,6 +29,9 @@ final class ChargerConnection extends SimpleChannelInboundHandler<WebSocketFrame
     private static final int MAX_BYTES_PER_SECOND = 65_536;
 
     private static final int MIN_FRAME_COST_BYTES = 512;
+
+    /** One long message must not delay the result of a call beyond its timeout. */
+    private static final int MAX_FRAME_COST_BYTES = 8 * MAX_BYTES_PER_SECOND;
 
     private final Channel channel;
     private final String deviceId;
@@ -49,7 +55,7 @@ final class ChargerConnection extends SimpleChannelInboundHandler<WebSocketFrame
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-        receivedBytes += Math.max(MIN_FRAME_COST_BYTES, frame.content().readableBytes());
+        receivedBytes += Math.clamp(frame.content().readableBytes(), MIN_FRAME_COST_BYTES, MAX_FRAME_COST_BYTES);
         channel.config().setAutoRead(receivedBytes <= MAX_BYTES_PER_SECOND);
         switch (frame) {
             case TextWebSocketFrame text -> session.receiveText(text.text());
@@ -113,8 +119,15 @@ final class ChargerConnection extends SimpleChannelInboundHandler<WebSocketFrame
         }
     }
 
+    private static boolean isTooLong(Throwable cause) {
+        return cause instanceof TooLongFrameException
+                || (cause instanceof CorruptedWebSocketFrameException corrupted
+                        && corrupted.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG));
+    }
+
     private void handleFailure(Throwable cause) {
-        boolean isPeerFailure = cause instanceof IOException || cause instanceof DecoderException;
+        boolean isPeerFailure =
+                (cause instanceof IOException || cause instanceof DecoderException) && !isTooLong(cause);
         (isPeerFailure ? LOG.atDebug() : LOG.atWarn())
                 .setCause(cause)
                 .log("Closing the connection of deviceId={}", deviceId);

@@ -31,7 +31,8 @@ public final class ChargerSession {
     private static final long REMOVAL_TIMEOUT_MILLIS = 90_000;
 
     /** @param arrival the region time at which the call arrived */
-    private record ReceivedReport(ChargerReport report, TimeBounds arrival, DeferredResult response) {}
+    private record ReceivedReport(
+            ChargerReport report, TimeBounds arrival, boolean isTagCheck, DeferredResult response) {}
 
     private record DeferredResult(OcppMessage.CallResult result, long deadlineMillis) {}
 
@@ -49,7 +50,7 @@ public final class ChargerSession {
     private final ReadingRecorder readings;
     private final ArrayDeque<DeferredResult> deferredResults = new ArrayDeque<>();
 
-    /** The calls that name no outlet, and those after them, until the number of outlets is known. */
+    /** The calls that wait for the setup, which tells the number of outlets and who checks tags, and those after them. */
     private final ArrayDeque<ReceivedReport> unresolvedReports = new ArrayDeque<>();
 
     private long removalDeadlineMillis;
@@ -59,6 +60,7 @@ public final class ChargerSession {
     private int polledLimitWatts = Integer.MAX_VALUE;
     private boolean isHeartbeatDue;
     private boolean isReachable = true;
+    private boolean isExcluded;
     private boolean isRemoved;
     private boolean isClosed;
 
@@ -69,7 +71,7 @@ public final class ChargerSession {
         calls = new CallChannel(runtime);
         setup = new ChargerSetup(dialect, context.readingIntervalSeconds(), outlets);
         clock = new ChargerClock(runtime);
-        outlet = new OutletMeter(profile.ratedWatts());
+        outlet = new OutletMeter();
         lastPollMillis = runtime.getMonotonicMillis();
         firstCallMillis = lastPollMillis + FIRST_MESSAGE_TIMEOUT_MILLIS;
         device = context.link().attachDevice(profile, new DeviceListener() {
@@ -144,6 +146,10 @@ public final class ChargerSession {
             isReachable = !isReachable;
             device.setReachable(isReachable);
         }
+        if (outlets.hasSeveralOutlets() && !isExcluded) {
+            isExcluded = true;
+            device.setExclusion("The charger has several outlets, and only one can be metered");
+        }
         if (calls.isIdle()
                 && runtime.getMonotonicMillis() >= firstCallMillis
                 && !reconciler.trySendDirective(nowMillis)
@@ -184,6 +190,7 @@ public final class ChargerSession {
         unresolvedReports.add(new ReceivedReport(
                 dialect.parseReport(call),
                 context.getRegionTime(),
+                dialect.isTagCheck(call),
                 new DeferredResult(
                         new OcppMessage.CallResult(call.messageId(), payload),
                         runtime.getMonotonicMillis() + COMMIT_TIMEOUT_MILLIS)));
@@ -193,13 +200,19 @@ public final class ChargerSession {
         while (!unresolvedReports.isEmpty()) {
             ReceivedReport received = unresolvedReports.element();
             ChargerReport report = received.report();
-            if (report.outletNumber() == ChargerReport.UNNAMED_OUTLET
-                    && !report.samples().isEmpty()
-                    && !outlets.isCountKnown()) {
+            boolean needsOutletCount =
+                    report.outletNumber() <= 0 && !report.samples().isEmpty();
+            if ((needsOutletCount && !outlets.isCountKnown())
+                    || (received.isTagCheck() && setup.getTagAuthority() == ChargerSetup.TagAuthority.UNKNOWN)) {
                 if (runtime.getMonotonicMillis() < received.response().deadlineMillis()) {
                     return;
                 }
                 sendCommitTimeout(received.response());
+            } else if (received.isTagCheck() && setup.getTagAuthority() == ChargerSetup.TagAuthority.LOCAL_LIST) {
+                recordProblem("unknown_tag");
+                runtime.sendText(new OcppMessage.CallResult(
+                                received.response().result().messageId(), dialect.createTagResult("Invalid"))
+                        .formatText());
             } else if (recordReport(report, received.arrival(), nowMillis)) {
                 deferredResults.add(received.response());
             } else {
@@ -238,8 +251,8 @@ public final class ChargerSession {
                 reconciler.recordSample(sample, powerWatts, nowMillis);
             }
             if (sample.energyWattHours() != MeterSample.UNKNOWN
-                    && (isOutlet || (outletNumber == 0 && outlet.isSameMeter(sample)))) {
-                hasBoundary |= readings.addSample(sample, isQueued, nowMillis);
+                    && (isOutlet || (outletNumber == 0 && !outlets.hasSeveralOutlets()))) {
+                hasBoundary |= readings.addSample(sample, isOutlet, isQueued, nowMillis);
             }
         }
         return hasBoundary;
@@ -259,7 +272,8 @@ public final class ChargerSession {
 
     private void sendCommitTimeout(DeferredResult response) {
         recordProblem("commit_timeout");
-        sendError(response.result().messageId(), "InternalError", "The sample is not stored yet");
+        clock.recordStall();
+        sendError(response.result().messageId(), "InternalError", "The call could not be processed in time");
     }
 
     /** Asks for a sample if none has come. That also detects a dead connection. */

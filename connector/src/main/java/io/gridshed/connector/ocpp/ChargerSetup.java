@@ -6,6 +6,15 @@ import java.util.function.Consumer;
 
 /** Identifies and configures a charger, after each connect and boot. A refused step is skipped. */
 final class ChargerSetup {
+    /** Who decides whether a tag may charge. The connector knows no tags. */
+    enum TagAuthority {
+        UNKNOWN,
+        /** The charger accepts its listed tags by itself, so each tag that it asks about is a stranger's. */
+        LOCAL_LIST,
+        /** The charger asks about its owner's tag too, so every tag is accepted. */
+        NONE
+    }
+
     private record SetupStep(OcppRequest request, Consumer<JsonNode> resultHandler) {}
 
     private final OcppDialect dialect;
@@ -14,6 +23,7 @@ final class ChargerSetup {
     private final ArrayDeque<SetupStep> steps = new ArrayDeque<>();
     private ChargerModel model = ChargerModel.UNKNOWN;
     private RateUnit rateUnit = RateUnit.AMPERES;
+    private TagAuthority tagAuthority = TagAuthority.UNKNOWN;
     private boolean isIdentified;
     private boolean isStateAnnounced;
 
@@ -39,6 +49,8 @@ final class ChargerSetup {
             isStateAnnounced = result.path("status").asText().equals("Accepted");
         }));
         steps.add(new SetupStep(dialect.createOutletTrigger("MeterValues"), _ -> {}));
+        steps.add(new SetupStep(
+                new OcppRequest("GetLocalListVersion", OcppJson.createObject()), this::handleListVersion));
         dialect.createConfiguration(readingIntervalSeconds)
                 .forEach(request -> steps.add(new SetupStep(request, _ -> {})));
     }
@@ -60,6 +72,10 @@ final class ChargerSetup {
         return model;
     }
 
+    TagAuthority getTagAuthority() {
+        return tagAuthority;
+    }
+
     RateUnit getRateUnit() {
         return rateUnit;
     }
@@ -71,5 +87,31 @@ final class ChargerSetup {
     /** Returns whether the charger has agreed to send its state. In 2.0.1 it does so only within a transaction. */
     boolean isStateAnnounced() {
         return isStateAnnounced;
+    }
+
+    /** A version of 0 or below means that the list is empty or unsupported. */
+    private void handleListVersion(JsonNode result) {
+        if (result.path("listVersion").asInt(result.path("versionNumber").asInt()) > 0) {
+            steps.addFirst(new SetupStep(dialect.createLocalListEnabledQuery(), this::handleListEnabled));
+        } else {
+            setTagAuthority(TagAuthority.NONE);
+        }
+    }
+
+    private void handleListEnabled(JsonNode result) {
+        if (dialect.isLocalListEnabled(result)) {
+            steps.addFirst(new SetupStep(dialect.createPreAuthorizationChange(), change -> {
+                String status = change.path("status")
+                        .asText(change.findPath("attributeStatus").asText());
+                setTagAuthority(status.equals("Accepted") ? TagAuthority.LOCAL_LIST : TagAuthority.NONE);
+            }));
+        } else {
+            setTagAuthority(TagAuthority.NONE);
+        }
+    }
+
+    private void setTagAuthority(TagAuthority authority) {
+        tagAuthority = authority;
+        steps.add(new SetupStep(dialect.createOfflineTagChange(authority == TagAuthority.NONE), _ -> {}));
     }
 }

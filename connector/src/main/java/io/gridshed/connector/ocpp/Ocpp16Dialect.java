@@ -102,7 +102,34 @@ final class Ocpp16Dialect implements OcppDialect {
                 createChange("MeterValueSampleInterval", SAMPLE_INTERVAL_SECONDS),
                 createChange("WebSocketPingInterval", PING_INTERVAL_SECONDS),
                 createChange("LocalAuthorizeOffline", true),
-                createChange("AllowOfflineTxForUnknownId", true));
+                // A transaction's last message would repeat all of its samples.
+                createChange("StopTxnSampledData", ""),
+                createChange("StopTxnAlignedData", ""));
+    }
+
+    @Override
+    public OcppRequest createLocalListEnabledQuery() {
+        return createQuery("LocalAuthListEnabled");
+    }
+
+    @Override
+    public boolean isLocalListEnabled(JsonNode result) {
+        return Boolean.parseBoolean(result.at("/configurationKey/0/value").asText());
+    }
+
+    @Override
+    public OcppRequest createPreAuthorizationChange() {
+        return createChange("LocalPreAuthorize", true);
+    }
+
+    @Override
+    public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
+        return createChange("AllowOfflineTxForUnknownId", acceptsUnknownTags);
+    }
+
+    @Override
+    public ObjectNode createTagResult(String status) {
+        return OcppJson.createObject().set("idTagInfo", OcppJson.createStatus(status));
     }
 
     @Override
@@ -138,8 +165,9 @@ final class Ocpp16Dialect implements OcppDialect {
     @Override
     public @Nullable ObjectNode createVersionResult(OcppMessage.Call call) {
         return switch (call.action()) {
-            case "Authorize", "StopTransaction" -> createAuthorization();
-            case "StartTransaction" -> createAuthorization().put("transactionId", createTransactionId(call.payload()));
+            case "Authorize", "StopTransaction" -> createTagResult("Accepted");
+            case "StartTransaction" ->
+                createTagResult("Accepted").put("transactionId", createTransactionId(call.payload()));
             case "DiagnosticsStatusNotification", "SignedFirmwareStatusNotification" -> OcppJson.createObject();
             default -> null;
         };
@@ -159,10 +187,6 @@ final class Ocpp16Dialect implements OcppDialect {
         ObjectNode payload = OcppJson.createObject();
         payload.putArray("key").add(key);
         return new OcppRequest("GetConfiguration", payload);
-    }
-
-    private static ObjectNode createAuthorization() {
-        return OcppJson.createObject().set("idTagInfo", OcppJson.createStatus("Accepted"));
     }
 
     private static OcppRequest createChange(String key, Object value) {

@@ -118,7 +118,34 @@ final class Ocpp201Dialect implements OcppDialect {
                 createChange("SampledDataCtrlr", "TxUpdatedInterval", SAMPLE_INTERVAL_SECONDS),
                 createChange("OCPPCommCtrlr", "WebSocketPingInterval", PING_INTERVAL_SECONDS),
                 createChange("AuthCtrlr", "LocalAuthorizeOffline", true),
-                createChange("AuthCtrlr", "OfflineTxForUnknownIdEnabled", true));
+                // A transaction's last message would repeat all of its samples.
+                createChange("SampledDataCtrlr", "TxEndedInterval", 0),
+                createChange("AlignedDataCtrlr", "TxEndedInterval", 0));
+    }
+
+    @Override
+    public OcppRequest createLocalListEnabledQuery() {
+        return createQuery(List.of(createVariable("LocalAuthListCtrlr", "Enabled")));
+    }
+
+    @Override
+    public boolean isLocalListEnabled(JsonNode result) {
+        return Boolean.parseBoolean(findValue(result, "Enabled"));
+    }
+
+    @Override
+    public OcppRequest createPreAuthorizationChange() {
+        return createChange("AuthCtrlr", "LocalPreAuthorize", true);
+    }
+
+    @Override
+    public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
+        return createChange("AuthCtrlr", "OfflineTxForUnknownIdEnabled", acceptsUnknownTags);
+    }
+
+    @Override
+    public ObjectNode createTagResult(String status) {
+        return OcppJson.createObject().set("idTokenInfo", OcppJson.createStatus(status));
     }
 
     @Override
@@ -150,9 +177,7 @@ final class Ocpp201Dialect implements OcppDialect {
     public @Nullable ObjectNode createVersionResult(OcppMessage.Call call) {
         return switch (call.action()) {
             case "Authorize", "TransactionEvent" ->
-                call.payload().has("idToken")
-                        ? OcppJson.createObject().set("idTokenInfo", OcppJson.createStatus("Accepted"))
-                        : OcppJson.createObject();
+                call.payload().has("idToken") ? createTagResult("Accepted") : OcppJson.createObject();
             case "NotifyEvent", "NotifyReport", "NotifyChargingLimit", "ClearedChargingLimit" ->
                 OcppJson.createObject();
             default -> null;

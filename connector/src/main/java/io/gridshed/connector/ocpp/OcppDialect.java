@@ -50,8 +50,26 @@ interface OcppDialect {
 
     RateUnit parseRateUnitResult(JsonNode result);
 
-    /** Returns the calls that configure the meter, and that let a vehicle charge while the charger is offline. */
+    /** Returns the calls that configure the meter and the connection. */
     List<OcppRequest> createConfiguration(int readingIntervalSeconds);
+
+    OcppRequest createLocalListEnabledQuery();
+
+    boolean isLocalListEnabled(JsonNode result);
+
+    /** Returns the call after which a charger accepts the tags of its local list without an {@code Authorize}. */
+    OcppRequest createPreAuthorizationChange();
+
+    /** Returns the call that sets whether an offline charger accepts any tag. */
+    OcppRequest createOfflineTagChange(boolean acceptsUnknownTags);
+
+    /** Returns whether {@code call} asks for the permission to charge with a tag. */
+    default boolean isTagCheck(OcppMessage.Call call) {
+        return call.action().equals("Authorize")
+                && !call.payload().at("/idToken/type").asText().equals("NoAuthorization");
+    }
+
+    ObjectNode createTagResult(String status);
 
     ChargerReport parseReport(OcppMessage.Call call);
 

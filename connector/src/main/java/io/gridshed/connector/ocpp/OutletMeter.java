@@ -18,19 +18,14 @@ final class OutletMeter {
     /** @param id null if the charger has not named it on this connection */
     record Transaction(@Nullable String id) {}
 
-    private final int ratedWatts;
     private @Nullable Transaction transaction;
     private long measuredPowerMillis;
-    private boolean isDrawingPower;
+    private int lastPowerWatts;
     private ChargerReport.@Nullable OutletState state;
     private long stateSinceMillis;
 
     /** A recent sample of the outlet with a register. */
     private @Nullable MeterSample reference;
-
-    OutletMeter(int ratedWatts) {
-        this.ratedWatts = ratedWatts;
-    }
 
     void recordReport(ChargerReport report, long nowMillis) {
         if (report.state() != null && report.state() != state) {
@@ -43,7 +38,7 @@ final class OutletMeter {
                     || report.transactionId() == null
                     || report.transactionId().equals(transaction.id())) {
                 transaction = null;
-                isDrawingPower = false;
+                lastPowerWatts = 0;
             }
         } else if (report.transactionId() != null) {
             transaction = new Transaction(report.transactionId());
@@ -58,8 +53,13 @@ final class OutletMeter {
         return transaction;
     }
 
+    /** Returns 0 before the first sample. */
+    int getPowerWatts() {
+        return isStopped() ? 0 : lastPowerWatts;
+    }
+
     boolean isDrawingPower() {
-        return isDrawingPower && !isStopped();
+        return getPowerWatts() > MAX_STANDBY_WATTS;
     }
 
     boolean isCharging() {
@@ -72,8 +72,8 @@ final class OutletMeter {
 
     /** In 2.0.1 a charger need not report that it has left the idle state. */
     void recordPower(int powerWatts) {
-        isDrawingPower = powerWatts > MAX_STANDBY_WATTS;
-        if (state == ChargerReport.OutletState.IDLE && isDrawingPower) {
+        lastPowerWatts = powerWatts;
+        if (state == ChargerReport.OutletState.IDLE && powerWatts > MAX_STANDBY_WATTS) {
             state = null;
         }
     }
@@ -110,15 +110,5 @@ final class OutletMeter {
         }
         return Ints.saturatedCast(
                 (sample.energyWattHours() - previous.energyWattHours()) * MILLIS_PER_HOUR / elapsedMillis);
-    }
-
-    /** Returns whether a register of the whole charger continues the outlet's. Otherwise it is another meter, such as the home's. */
-    boolean isSameMeter(MeterSample sample) {
-        if (reference == null) {
-            return false;
-        }
-        long elapsedMillis = Math.abs(sample.timeMillis() - reference.timeMillis()) + 1000;
-        return Math.abs(sample.energyWattHours() - reference.energyWattHours())
-                <= 1 + 2.0 * ratedWatts * elapsedMillis / MILLIS_PER_HOUR;
     }
 }

@@ -3,6 +3,7 @@ package io.gridshed.connector.ocpp;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.ocpp.ResumeTracker.PauseEvidence;
+import io.gridshed.protocol.message.Action;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class ProfileReconciler {
     /** Whether the charger has rejected a profile outside a transaction. */
     private boolean isAwaitingTransaction;
 
+    private boolean hasWritten;
     private boolean isRemoved;
     private long transactionIdDeadlineMillis;
     private long clearRetryMillis;
@@ -144,11 +146,13 @@ final class ProfileReconciler {
         }
         if (isRemoved || !directive.isCurtailment() || !isCurtailable(nowMillis)) {
             planner.stopProbe(nowMillis);
-            return trySendWrite(ProfileWrite.createClear(directive), nowMillis);
+            return !mayKeepProfile(directive, nowMillis)
+                    && trySendWrite(ProfileWrite.createClear(directive), nowMillis);
         }
         if (directive.isShortening()) {
             planner.stopProbe(nowMillis);
-            return trySendWrite(shortenAcceptedWrite(directive, nowMillis), nowMillis);
+            return !keepUnknownProfile(directive, nowMillis)
+                    && trySendWrite(shortenAcceptedWrite(directive, nowMillis), nowMillis);
         }
         // The charger keeps its profile meanwhile, so that a reconnect causes no load step.
         return setup.isIdentified() && !isTransactionIdDue(nowMillis) && trySendCurtailment(directive, nowMillis);
@@ -183,6 +187,41 @@ final class ProfileReconciler {
         accepted = null;
         calls.sendCall(createSetProfile(new ChargingProfile(limitWatts, 0, endMillis), nowMillis), _ -> {});
         context.recordProblem(device.getProfile().deviceId(), "suspended");
+        return true;
+    }
+
+    /** Delayed samples, as in an outage of the cell, do not end a profile that was written on a verified clock and is still due. */
+    private boolean mayKeepProfile(Directive directive, long nowMillis) {
+        return accepted != null
+                && findActiveProfile(nowMillis) != null
+                && !clock.isWrong()
+                && !setup.hasSeveralOutlets()
+                && directive.isCurtailment()
+                && Objects.equals(directive.curtailment(), accepted.directive().curtailment())
+                && directive.startMillis() <= nowMillis
+                && directive.endMillis() >= accepted.directive().endMillis();
+    }
+
+    /**
+     * After a reconnect in a cancel's ramp, a write could start a curtailment, and a clear would end the ramp. So the charger keeps
+     * what it holds until its time in the ramp, and the clear then confirms the release. Returns whether it still does.
+     */
+    private boolean keepUnknownProfile(Directive directive, long nowMillis) {
+        if (accepted != null
+                || hasWritten
+                || !(directive.curtailment() instanceof Action.ChargingLimit(int limitWatts))) {
+            return false;
+        }
+        var presumed = new ChargingProfile(
+                Math.max(limitWatts, context.settings().getMinChargingWatts()),
+                0,
+                directive.endMillis() - ChargerClock.TOLERANCE_MILLIS);
+        if (!presumed.isActiveAt(nowMillis) || presumed.isExceededBy(outlet.getPowerWatts())) {
+            return false;
+        }
+        if (!presumed.equals(curtailments.findActiveProfile(nowMillis))) {
+            curtailments.addChange(nowMillis, directive.sequenceNumber(), presumed);
+        }
         return true;
     }
 
@@ -268,6 +307,7 @@ final class ProfileReconciler {
             }
             accepted = null;
             resumeAttempt = null;
+            hasWritten = true;
             calls.sendCall(
                     profile == null ? dialect.createClearProfile() : createSetProfile(profile, nowMillis),
                     isRemoved

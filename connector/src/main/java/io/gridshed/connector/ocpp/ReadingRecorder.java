@@ -1,5 +1,7 @@
 package io.gridshed.connector.ocpp;
 
+import static java.util.Comparator.comparingLong;
+
 import com.google.common.primitives.Ints;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.core.readings.MeterRegister;
@@ -10,10 +12,14 @@ import io.gridshed.protocol.message.SequenceNumber;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a charger's samples into interval readings, in three steps: it stores registers, then the differences of adjacent
@@ -32,6 +38,7 @@ final class ReadingRecorder {
     private final Runnable progressListener;
     private final long intervalMillis;
     private final RegisterSeries series;
+    private final StationSamples stationSamples;
 
     /** The aligned samples that are not stored yet, by boundary. */
     private final NavigableMap<Long, MeterRegister> pendingRegisters = new TreeMap<>();
@@ -46,6 +53,9 @@ final class ReadingRecorder {
     /** The region time of the connection, or of the last queued sample's arrival. */
     private long backlogMillis;
 
+    /** The boundaries up to this time are estimated without waiting, so that a backlog is never only in memory. */
+    private long estimateUntilMillis;
+
     ReadingRecorder(
             OcppContext context,
             AttachedDevice device,
@@ -58,36 +68,47 @@ final class ReadingRecorder {
         this.curtailments = curtailments;
         intervalMillis = context.readingIntervalSeconds() * 1000L;
         series = new RegisterSeries(intervalMillis);
+        stationSamples = new StationSamples(device.getProfile().ratedWatts());
         backlogMillis = context.getRegionMillis();
         retryMillis = runtime.getMonotonicMillis();
     }
 
-    /** Returns whether the sample is a boundary's register, whose call may be answered only once {@link #isDurable}. */
-    boolean addSample(MeterSample sample, boolean isQueued, long nowMillis) {
+    /**
+     * Returns whether the sample's call may be answered only once {@link #isDurable}.
+     *
+     * @param isOutlet false for a register of the whole charger
+     */
+    boolean addSample(MeterSample sample, boolean isOutlet, boolean isQueued, long nowMillis) {
+        boolean isClockSample = sample.contexts().contains("Sample.Clock");
         if (isQueued) {
             backlogMillis = nowMillis;
         }
-        long offsetMillis = Math.floorMod(sample.timeMillis(), intervalMillis);
-        long boundaryMillis = sample.timeMillis() - offsetMillis;
-        boolean isAligned = sample.contexts().contains("Sample.Clock")
-                ? offsetMillis <= Math.min(MAX_ALIGNMENT_ERROR_MILLIS, intervalMillis / 100)
-                : offsetMillis == 0 && sample.contexts().isEmpty();
-        if (boundaryMillis <= 0) {
-            return false;
+        long boundaryMillis = findNearestBoundary(sample);
+        if (isClockSample && Math.abs(sample.timeMillis() - boundaryMillis) > MAX_ALIGNMENT_ERROR_MILLIS) {
+            estimateUntilMillis = sample.timeMillis();
+        } else if (isQueued) {
+            estimateUntilMillis = sample.timeMillis() - ALIGNED_SAMPLE_TIMEOUT_MILLIS;
         }
-        if (isAligned) {
-            pendingRegisters.putIfAbsent(
-                    boundaryMillis,
-                    new MeterRegister(boundaryMillis, sample.energyWattHours(), /* isInterpolated= */ false));
+        if (isOutlet) {
+            addOutletSample(sample);
         } else {
-            series.addSample(sample.timeMillis(), sample.energyWattHours());
+            stationSamples.addSample(sample);
         }
-        return isAligned;
+        resolveStationSamples();
+        return isClockSample
+                || (sample.contexts().isEmpty() && sample.timeMillis() == boundaryMillis)
+                || (isQueued
+                        && (!areRegistersLoaded
+                                || !series.interpolateRegisters(estimateUntilMillis)
+                                        .isEmpty()));
     }
 
-    /** Returns whether the cell has stored every aligned sample, and the readings between adjacent ones. */
+    /** Returns whether the cell has stored every aligned sample and due estimate, and the readings between adjacent ones. */
     boolean isDurable() {
-        return pendingRegisters.isEmpty() && incompleteRun.isEmpty();
+        return areRegistersLoaded
+                && pendingRegisters.isEmpty()
+                && incompleteRun.isEmpty()
+                && series.interpolateRegisters(estimateUntilMillis).isEmpty();
     }
 
     int getPendingRegisterCount() {
@@ -103,7 +124,7 @@ final class ReadingRecorder {
             var period = RegisterSet.fromCompletePeriod(incompleteRun);
             awaitResponse(
                     device.storeReadings(createReadings(incompleteRun)).thenCompose(_ -> device.mergeRegisters(period)),
-                    this::setStoredRegisters);
+                    stored -> setStoredRegisters(stored, List.of()));
             return;
         }
         List<MeterRegister> additions = listNewRegisters(nowMillis).stream()
@@ -111,23 +132,69 @@ final class ReadingRecorder {
                 .toList();
         if (!additions.isEmpty() || !areRegistersLoaded) {
             awaitResponse(device.mergeRegisters(RegisterSet.fromRegisters(additions)), stored -> {
-                additions.forEach(register -> pendingRegisters.remove(register.boundaryMillis()));
-                setStoredRegisters(stored);
+                additions.forEach(register -> pendingRegisters.remove(register.boundaryMillis(), register));
+                setStoredRegisters(stored, additions);
             });
         }
     }
 
-    /** A boundary is estimated only when its aligned sample is overdue, and no backlog is arriving. */
-    private Collection<MeterRegister> listNewRegisters(long nowMillis) {
-        long overdueMillis = nowMillis - ALIGNED_SAMPLE_TIMEOUT_MILLIS;
-        return areRegistersLoaded && pendingRegisters.isEmpty() && overdueMillis >= backlogMillis
-                ? series.interpolateRegisters(overdueMillis)
-                : pendingRegisters.headMap(nowMillis, true).values();
+    /** A clock sample may have the time of the last meter read, which precedes its boundary. */
+    private void addOutletSample(MeterSample sample) {
+        long boundaryMillis = findNearestBoundary(sample);
+        long offsetMillis = sample.timeMillis() - boundaryMillis;
+        boolean isClockSample = sample.contexts().contains("Sample.Clock");
+        boolean isAligned = isClockSample
+                ? Math.abs(offsetMillis) <= Math.min(MAX_ALIGNMENT_ERROR_MILLIS, intervalMillis / 100)
+                : offsetMillis == 0 && sample.contexts().isEmpty();
+        boolean isEstimate = isClockSample
+                && Math.abs(offsetMillis) <= intervalMillis / 10
+                && offsetMillis >= -ChargerClock.TOLERANCE_MILLIS;
+        if (boundaryMillis <= 0) {
+            return;
+        }
+        if (isAligned || isEstimate) {
+            pendingRegisters.merge(
+                    boundaryMillis,
+                    new MeterRegister(boundaryMillis, sample.energyWattHours(), !isAligned),
+                    (first, second) -> first.isInterpolated() && isAligned ? second : first);
+        } else {
+            series.addSample(sample.timeMillis(), sample.energyWattHours());
+        }
     }
 
-    private void setStoredRegisters(RegisterSet stored) {
+    private long findNearestBoundary(MeterSample sample) {
+        return Math.floorDiv(sample.timeMillis() + intervalMillis / 2, intervalMillis) * intervalMillis;
+    }
+
+    private void resolveStationSamples() {
+        stationSamples.resolveSamples(this::findNearestRegister, this::addOutletSample);
+    }
+
+    private Map.@Nullable Entry<Long, Long> findNearestRegister(long timeMillis) {
+        return Stream.concat(
+                        Stream.ofNullable(series.findNearestRegister(timeMillis)),
+                        Stream.of(pendingRegisters.floorEntry(timeMillis), pendingRegisters.ceilingEntry(timeMillis))
+                                .filter(Objects::nonNull)
+                                .map(entry -> Map.entry(
+                                        entry.getKey(), entry.getValue().energyWattHours())))
+                .min(comparingLong(entry -> Math.abs(entry.getKey() - timeMillis)))
+                .orElse(null);
+    }
+
+    /** A boundary is estimated only when its aligned sample is overdue. Within a backlog, the samples' own times tell that. */
+    private Collection<MeterRegister> listNewRegisters(long nowMillis) {
+        if (!areRegistersLoaded || !pendingRegisters.isEmpty()) {
+            return pendingRegisters.headMap(nowMillis, true).values();
+        }
+        long overdueMillis = nowMillis - ALIGNED_SAMPLE_TIMEOUT_MILLIS;
+        return series.interpolateRegisters(
+                Math.max(Math.min(estimateUntilMillis, nowMillis), overdueMillis >= backlogMillis ? overdueMillis : 0));
+    }
+
+    private void setStoredRegisters(RegisterSet stored, List<MeterRegister> additions) {
         areRegistersLoaded = true;
-        series.setStoredRegisters(stored);
+        series.setStoredRegisters(stored, additions);
+        resolveStationSamples();
         List<MeterRegister> run = new ArrayList<>();
         for (MeterRegister register : stored.listRegisters()) {
             long startMillis = register.boundaryMillis() - intervalMillis;

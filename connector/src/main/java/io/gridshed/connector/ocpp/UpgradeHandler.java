@@ -36,7 +36,10 @@ final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
     private static final Logger LOG = LoggerFactory.getLogger(UpgradeHandler.class);
     private static final String PATH_PREFIX = "/ocpp/";
     private static final String BASIC_PREFIX = "Basic ";
-    private static final int MAX_MESSAGE_LENGTH = 65_536;
+
+    /** Holds the last message of a charge of a day with a sample every 20 s, from a charger that refuses to leave those out. */
+    private static final int MAX_MESSAGE_LENGTH = 2 << 20;
+
     private static final int KEY_LENGTH = 16;
 
     private final OcppContext shared;

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /** A cell in memory, for the tests of adapters. Listeners and futures run on the caller's thread. Thread-safe. */
 public final class FakeCellLink implements CellLink {
-    private static final long TIME_UNCERTAINTY_MILLIS = 1000;
+    public volatile long timeUncertaintyMillis = 1000;
 
     public volatile boolean hasListedEnrollments = true;
 
@@ -80,7 +80,7 @@ public final class FakeCellLink implements CellLink {
     @Override
     public Optional<TimeBounds> findRegionTime() {
         long nowMillis = getNowMillis();
-        return Optional.of(new TimeBounds(nowMillis - TIME_UNCERTAINTY_MILLIS, nowMillis + TIME_UNCERTAINTY_MILLIS));
+        return Optional.of(new TimeBounds(nowMillis - timeUncertaintyMillis, nowMillis + timeUncertaintyMillis));
     }
 
     /** Counts the members of the device's group, with those that have left. */

@@ -157,6 +157,45 @@ class ChargerReadingsTest {
                 .containsOnly(600);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"EARLY_ALIGNED_TIMESTAMPS", "STATION_ALIGNED_SAMPLES"})
+    void storesABacklogBeforeItIsAcknowledged(ChargerQuirk quirk) {
+        TestCharger charger = fixture.connectCharger(quirk);
+        fixture.advanceSeconds(300);
+        charger.closeConnection();
+        fixture.advanceSeconds(96 * 300);
+
+        fixture.restartConnector();
+        charger.openConnection();
+        fixture.advanceSeconds(1);
+
+        assertThat(charger.firmware.hasQueuedRegisters()).isFalse();
+        assertThat(charger.device.readings)
+                .extracting(Reading::energyWattHours)
+                .hasSize(96)
+                .containsOnly(600);
+    }
+
+    @Test
+    void blamesNoChargerForTheUncertaintyOfRegionTime() {
+        TestCharger charger = fixture.connectCharger();
+        fixture.advanceSeconds(300);
+        fixture.link.setAvailable(false);
+        fixture.link.timeUncertaintyMillis = 10_000;
+        fixture.advanceSeconds(5 * 300);
+
+        fixture.link.timeUncertaintyMillis = 1000;
+        fixture.link.setAvailable(true);
+        fixture.advanceSeconds(60);
+
+        assertThat(charger.device.readings)
+                .filteredOn(reading -> !ReadingMarkers.isEstimate(
+                        reading.appliedSequenceNumber().index()))
+                .extracting(Reading::energyWattHours)
+                .hasSize(5)
+                .containsOnly(600);
+    }
+
     @Test
     void keepsABacklogThatATriggeredSampleOvertakesAtABoundary() {
         TestCharger charger = fixture.connectCharger();

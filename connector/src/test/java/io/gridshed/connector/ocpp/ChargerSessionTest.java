@@ -209,6 +209,42 @@ class ChargerSessionTest {
     }
 
     @Test
+    void continuesACancelsRampAfterAReconnect() {
+        TestCharger charger = fixture.connectCharger();
+        charger.sendCurtailment(0, 600);
+        charger.closeConnection();
+        Directive release = charger.sendLaterRelease(200);
+        charger.sentCalls.clear();
+
+        fixture.restartConnector();
+        charger.openConnection();
+        fixture.advanceSeconds(190);
+
+        assertThat(charger.readPowerWatts()).isZero();
+        assertThat(charger.device.isCurtailing).isTrue();
+        assertThat(charger.device.confirmedDirectives).doesNotContain(release);
+        fixture.advanceSeconds(10);
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+        assertThat(charger.device.confirmedDirectives).contains(release);
+        assertThat(charger.listSentLimits()).isEmpty();
+    }
+
+    @Test
+    void keepsTheProfileWhileAnOutageOfTheCellLeavesTheClockUnverified() {
+        TestCharger charger = fixture.connectCharger();
+        charger.sendCurtailment(0, 900);
+        fixture.advanceSeconds(280);
+        fixture.link.setAvailable(false);
+        fixture.link.timeUncertaintyMillis = 8000;
+
+        fixture.advanceSeconds(600);
+
+        assertThat(charger.energyJoules).isEqualTo(3_600_000_000L + 3 * RATED_WATTS);
+        fixture.advanceSeconds(20);
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+    }
+
+    @Test
     void limitsEachTransactionOfACurtailment() {
         TestCharger charger = fixture.connectCharger();
         charger.demandWatts = 0;

@@ -1,5 +1,6 @@
 package io.gridshed.connector.ocpp;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +14,10 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Scanner;
 import okhttp3.tls.HandshakeCertificates;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterEach;
@@ -70,15 +74,43 @@ class OcppServerTest {
         assertThat(requestUpgrade("/ocpp/c1", "c1:" + KEY, "ocpp1.6")).startsWith("HTTP/1.1 503");
     }
 
+    @Test
+    void answersTheLastMessageOfALongCharge() throws IOException {
+        String sample = ScriptedCharger.formatSample(ChargerFixture.START_MILLIS, 1000, "Sample.Periodic");
+        byte[] call = "[2,\"stop\",\"StopTransaction\",{\"transactionData\":%s}]"
+                .formatted(Collections.nCopies(10_000, sample))
+                .getBytes(UTF_8);
+        try (Socket socket = sendUpgrade("/ocpp/c1", "c1:" + KEY, "ocpp1.6")) {
+            var scanner = new Scanner(socket.getInputStream(), ISO_8859_1);
+            assertThat(scanner.findWithinHorizon("HTTP/1.1 101", 0)).isNotNull();
+
+            // A masked text frame with a 64-bit length and a masking key of 0.
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(14 + call.length)
+                            .putShort((short) 0x81ff)
+                            .putLong(call.length)
+                            .putInt(0)
+                            .put(call)
+                            .array());
+
+            assertThat(scanner.findWithinHorizon("\\[3,\"stop\"", 0)).isNotNull();
+        }
+    }
+
     private String requestUpgrade(String path, String login, String subprotocols) throws IOException {
+        try (Socket socket = sendUpgrade(path, login, subprotocols)) {
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+        }
+    }
+
+    private Socket sendUpgrade(String path, String login, String subprotocols) throws IOException {
         var trust = new HandshakeCertificates.Builder()
                 .addTrustedCertificate(certificate.certificate())
                 .build();
-        try (Socket socket =
-                trust.sslSocketFactory().createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
-            socket.setSoTimeout(60_000);
-            socket.getOutputStream()
-                    .write("""
+        Socket socket = trust.sslSocketFactory().createSocket(InetAddress.getLoopbackAddress(), server.getPort());
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream()
+                .write("""
         GET %s HTTP/1.1
         Host: localhost
         Connection: Upgrade
@@ -89,9 +121,8 @@ class OcppServerTest {
         Authorization: Basic %s
 
         """.formatted(path, subprotocols, Base64.getEncoder().encodeToString(login.getBytes(UTF_8)))
-                            .replace("\n", "\r\n")
-                            .getBytes(UTF_8));
-            return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
-        }
+                        .replace("\n", "\r\n")
+                        .getBytes(UTF_8));
+        return socket;
     }
 }

@@ -26,6 +26,9 @@ final class RequestHandler {
     /** Bounds how long password checks delay the pushes that the same thread sends. */
     private static final int MAX_DEFERRED_COUNT_PER_RUN = 512;
 
+    /** Until a moved device has a register this long after its move, connectors copy those of its former regions. */
+    private static final long REGISTER_TRANSFER_MILLIS = 7 * 86_400_000L;
+
     private record DeferredRequest(ConnectorSession session, DeviceRequest request, BarrierWait barrier) {}
 
     private final RegionState state;
@@ -133,9 +136,15 @@ final class RequestHandler {
             sendFailure(session, request, LinkFailure.LINK_FAILURE_MALFORMED);
             return;
         }
+        List<String> formerRegions = registry.listFormerRegions(deviceIndex);
+        long transferEndMillis = registry.getOwnershipStartMillis(deviceIndex) + REGISTER_TRANSFER_MILLIS;
         var _ = registers.mergeRegisters(deviceIndex, additions).whenComplete((merged, failure) -> {
             if (failure == null) {
-                session.queueResponse(createResponse(request).setRegisters(merged.toBytes()));
+                boolean isTransferDue = merged.listRegisters().stream()
+                        .allMatch(register -> register.boundaryMillis() < transferEndMillis);
+                session.queueResponse(createResponse(request)
+                        .setRegisters(merged.toBytes())
+                        .addAllRegisterSourceRegions(isTransferDue ? formerRegions : List.of()));
             } else {
                 sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
             }
