@@ -6,7 +6,7 @@ package io.gridshed.connector.ocpp;
  * rise of the register that no rounding explains.
  */
 final class ExpiryProbe {
-    private static final long LIMIT_DURATION_MILLIS = 45_000;
+    static final long LIMIT_DURATION_MILLIS = 45_000;
     private static final long RECOVERY_TIMEOUT_MILLIS = 90_000;
     static final long MAX_DURATION_MILLIS = 2 * (LIMIT_DURATION_MILLIS + RECOVERY_TIMEOUT_MILLIS);
 

@@ -58,6 +58,15 @@ final class ForeignLimits {
         return schedule != null;
     }
 
+    /** Returns whether the schedule has 0 A from {@code nowMillis} until just {@code endMillis}, within its rounding. */
+    boolean showsPauseUntil(long endMillis, long nowMillis) {
+        ChargingProfile afterPause = schedule == null
+                ? null
+                : schedule.restrictProfile(
+                        new ChargingProfile(0, 0, Long.MAX_VALUE), /* requiredWatts= */ 1, nowMillis);
+        return afterPause != null && Math.abs(afterPause.startMillis() - endMillis) < 2000;
+    }
+
     /** @param isLimited whether the charger may have an active profile of the connector */
     void recordPower(int powerWatts, boolean isLimited, long nowMillis) {
         if (isLimited) {

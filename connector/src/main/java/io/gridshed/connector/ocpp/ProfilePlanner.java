@@ -10,6 +10,7 @@ final class ProfilePlanner {
     private final String deviceId;
     private @Nullable ExpiryProbe probe;
     private @Nullable Directive lastDirective;
+    private @Nullable String pausedEventId;
     private int powerWatts;
 
     ProfilePlanner(OcppContext context, String deviceId) {
@@ -41,7 +42,9 @@ final class ProfilePlanner {
                         || probe.getOutcome(nowMillis) != ExpiryProbe.Outcome.RUNNING)) {
             stopProbe(nowMillis);
         }
-        if (limitWatts >= minWatts || context.qualifications().isQualified(model, deviceId)) {
+        if (limitWatts >= minWatts
+                || directive.eventId().equals(pausedEventId)
+                || context.qualifications().isQualified(model, deviceId)) {
             stopProbe(nowMillis);
             return new ChargingProfile(limitWatts >= minWatts ? limitWatts : 0, directive.startMillis(), endMillis);
         }
@@ -53,6 +56,11 @@ final class ProfilePlanner {
             probe = new ExpiryProbe(model, minWatts, nowMillis);
         }
         return probe != null ? probe.getProfile() : new ChargingProfile(minWatts, directive.startMillis(), endMillis);
+    }
+
+    /** Counts the charger as qualified for the event, because an earlier process has. */
+    void continuePause(String eventId) {
+        pausedEventId = eventId;
     }
 
     boolean isProbing() {

@@ -6,6 +6,7 @@ import io.gridshed.connector.ocpp.ResumeTracker.PauseEvidence;
 import io.gridshed.protocol.message.Action;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a charger hold the profile of its newest directive, and confirms a directive only once the charger has accepted it. */
@@ -54,6 +55,7 @@ final class ProfileReconciler {
     private boolean isAwaitingTransaction;
 
     private boolean hasWritten;
+    private boolean isPauseInherited;
     private boolean isRemoved;
     private long transactionIdDeadlineMillis;
     private long clearRetryMillis;
@@ -268,6 +270,11 @@ final class ProfileReconciler {
             if (foreignLimits.trySendQuery(profile.endMillis(), nowMillis)) {
                 return true;
             }
+            if (!hasWritten && !isPauseInherited && holdsQualifiedPause(directive, nowMillis)) {
+                isPauseInherited = true;
+                planner.continuePause(directive.eventId());
+                return trySendCurtailment(directive, nowMillis);
+            }
             ChargingProfile allowed = foreignLimits.restrictProfile(profile, isSuspendedByOther(), nowMillis);
             // After a clear, the next schedule shows only the other limits.
             boolean isObscured = foreignLimits.hasSchedule() && mayHoldLimitBelow(profile.limitWatts());
@@ -275,6 +282,15 @@ final class ProfileReconciler {
         }
         return trySendWrite(
                 new ProfileWrite(directive, planned, profile, profile == null ? null : transaction), nowMillis);
+    }
+
+    /** Only a qualified charger gets 0 A that ends with its lease and outlasts a probe. */
+    private boolean holdsQualifiedPause(Directive directive, long nowMillis) {
+        return Stream.concat(Stream.of(directive), device.findRunningCurtailment().stream())
+                .mapToLong(lease -> lease.endMillis() - ChargerClock.TOLERANCE_MILLIS)
+                .anyMatch(endMillis ->
+                        endMillis - nowMillis > ExpiryProbe.LIMIT_DURATION_MILLIS + ChargerClock.TOLERANCE_MILLIS
+                                && foreignLimits.showsPauseUntil(endMillis, nowMillis));
     }
 
     private ProfileWrite shortenAcceptedWrite(Directive directive, long nowMillis) {

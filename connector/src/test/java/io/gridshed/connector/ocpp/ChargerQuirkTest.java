@@ -79,6 +79,22 @@ class ChargerQuirkTest {
         assertThat(chargers.getLast().listSentLimits()).containsExactly(MIN_WATTS, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, false", "200, true"})
+    void continuesOnlyAQualifiedPauseInANewProcess(int elapsedSeconds, boolean isQualified) {
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.IGNORES_WATT_LIMITS);
+        charger.sendCurtailment(0, 900);
+        fixture.advanceSeconds(elapsedSeconds);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        fixture.restartConnector();
+        charger.openConnection();
+        fixture.advanceSeconds(10);
+        charger.sendCurtailment(0, 900);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(isQualified ? 0 : MIN_WATTS);
+    }
+
     @Test
     void qualifiesNoModelByOneCharger() {
         TestCharger first = fixture.connectCharger(ChargerQuirk.IGNORES_WATT_LIMITS);

@@ -122,7 +122,7 @@ class ScriptedChargerTest {
             long startWattHours = 1280L * chargeIndex;
             List<String> samples = IntStream.range(0, 3)
                     .mapToObj(index -> formatSample(
-                            startMillis + index * INTERVAL_MILLIS, startWattHours + 640 * index, "Sample.Clock"))
+                            startMillis + index * INTERVAL_MILLIS, startWattHours + 640L * index, "Sample.Clock"))
                     .toList();
             charger.sendCall("MeterValues", "{\"connectorId\":1,\"meterValue\":%s}".formatted(samples));
         }
