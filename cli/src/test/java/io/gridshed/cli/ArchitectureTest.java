@@ -11,7 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.gridshed.core.format.StoredFormat;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
@@ -109,7 +109,7 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** A second read in one method, or a read without the check, would be a version gate. */
+    /** A second read in one method, or a read without the check, would be a version gate outside {@link StateVersion}. */
     @Test
     void liveStateMachinesReadAFormatVersionOnlyToCheckIt() {
         List<JavaCodeUnit> readers = CLASSES.stream()
@@ -126,8 +126,25 @@ class ArchitectureTest {
                 .isNotEmpty()
                 .doesNotHaveDuplicates()
                 .allMatch(reader -> reader.getMethodCallsFromSelf().stream()
-                        .anyMatch(call -> call.getTargetOwner().isEquivalentTo(StoredFormat.class)
-                                && call.getName().equals("checkVersion")));
+                        .anyMatch(call -> call.getName().matches("checkVersion|restoreVersion|advanceVersion")));
+    }
+
+    /** No node serves a state of version 5, so only the code that applies entries may ask for it. */
+    @Test
+    void onlyTheStateMachinesDependOnTheirVersion() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.gridshed.core..")
+                .or()
+                .resideInAnyPackage(
+                        "io.gridshed.core.dispatch..",
+                        "io.gridshed.core.plan..",
+                        "io.gridshed.core.results..",
+                        "io.gridshed.core.verification..")
+                .should()
+                .dependOnClassesThat()
+                .areAssignableTo(StateVersion.class)
+                .check(CLASSES);
     }
 
     @Test

@@ -36,11 +36,11 @@ public interface StateMachine {
     }
 
     /**
-     * Converts the state so far, or throws, and returns the entry that ends the pending migration. The log calls this
-     * once it has caught up, concurrently with the other methods.
+     * Converts the state so far, or throws, and returns the entry that ends a migration to this release. The log calls this
+     * once it has caught up, concurrently with the other methods, also if no migration is pending.
      */
     default byte[] prepareCheckpoint() {
-        throw new IllegalStateException("No migration is pending");
+        return new byte[0];
     }
 
     /** Returns whether the log should take a snapshot without waiting for its schedule. */

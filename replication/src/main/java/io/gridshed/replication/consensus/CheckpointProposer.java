@@ -2,6 +2,7 @@ package io.gridshed.replication.consensus;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.StateMachine;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits the entry at which a log's state is migrated. That entry stops every node of an earlier release, so it is
- * proposed only once a majority of the voters has converted its state in advance.
+ * proposed only once a majority of the voters has converted its state in advance, for this same entry.
  */
 public final class CheckpointProposer {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointProposer.class);
@@ -27,16 +28,16 @@ public final class CheckpointProposer {
 
     private final LogOptions options;
     private final StateMachine stateMachine;
-    private volatile boolean isPrepared;
+    private volatile ByteString preparedCheckpoint = ByteString.EMPTY;
 
     public CheckpointProposer(LogOptions options, StateMachine stateMachine) {
         this.options = options;
         this.stateMachine = stateMachine;
     }
 
-    /** Returns {@code ReplicaStatus.is_migration_prepared}. */
-    public boolean isPrepared() {
-        return isPrepared;
+    /** Returns {@code ReplicaStatus.prepared_checkpoint}. */
+    public ByteString getPreparedCheckpoint() {
+        return preparedCheckpoint;
     }
 
     /** Delays {@code append} until {@code ready} completes, if a migration is pending. */
@@ -55,12 +56,8 @@ public final class CheckpointProposer {
     /** Blocks until no migration is pending. Call it once the replica has caught up. */
     public void commitCheckpoint(ReplicaView replica, PeerCaller peers, Function<byte[], CompletableFuture<?>> appender)
             throws InterruptedException, ExecutionException {
-        if (!stateMachine.isMigrationPending()) {
-            isPrepared = true;
-            return;
-        }
         byte[] checkpoint = stateMachine.prepareCheckpoint();
-        isPrepared = true;
+        preparedCheckpoint = ByteString.copyFrom(checkpoint);
         var sinceReport = Stopwatch.createStarted();
         while (stateMachine.isMigrationPending()) {
             if (isMajorityPrepared(replica, peers)
@@ -89,7 +86,9 @@ public final class CheckpointProposer {
         replies.put(options.nodeId(), replica.getStatus());
         return Members.isMajority(
                 replica.getVoterSets(),
-                Maps.filterValues(replies, ReplicaStatus::getIsMigrationPrepared)
+                Maps.filterValues(
+                                replies,
+                                status -> status.getPreparedCheckpoint().equals(preparedCheckpoint))
                         .keySet());
     }
 }

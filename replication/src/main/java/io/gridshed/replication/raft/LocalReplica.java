@@ -201,7 +201,7 @@ final class LocalReplica implements ReplicaView {
                 .setLastEntryIndex(lastEntry.getIndex())
                 .setIsInitialized(directory.isInitialized())
                 .setIsReady(isReady)
-                .setIsMigrationPrepared(checkpoints.isPrepared())
+                .setPreparedCheckpoint(checkpoints.getPreparedCheckpoint())
                 .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
                 .setIsStalled(health.isStalled())

@@ -79,6 +79,30 @@ class CheckpointTest {
         }
     }
 
+    @Test
+    void proposesNothingWhileAMajorityRunsAReleaseThatHasPassedItsOwnCheckpoint() throws IOException {
+        var upgraded = new ListStateMachine();
+        var conversion = new CompletableFuture<Void>();
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
+                ReplicatedLog _ = startLog(group, 0, upgraded, () -> conversion.complete(null));
+                ReplicatedLog earlier = startEarlierRelease(group, 1);
+                ReplicatedLog _ = startEarlierRelease(group, 2)) {
+            TestGroup.getResult(conversion);
+            TestGroup.getResult(earlier.awaitReady());
+            TestGroup.getResult(earlier.appendEntry("old".getBytes(UTF_8)));
+
+            TestGroup.awaitCondition()
+                    .during(Duration.ofSeconds(2))
+                    .failFast(() -> upgraded.getValues().contains(CHECKPOINT))
+                    .until(() -> upgraded.getValues().contains("old"));
+        }
+    }
+
+    private static ReplicatedLog startEarlierRelease(TestGroup group, int node) {
+        OfflineReplicas.createGroup(group.getOptions(node));
+        return RaftLog.startLog(group.getOptions(node), new ListStateMachine());
+    }
+
     private static ReplicatedLog startLog(TestGroup group, int node, ListStateMachine list, Runnable conversion) {
         OfflineReplicas.createGroup(group.getOptions(node));
         return RaftLog.startLog(group.getOptions(node), new MigratingList(list, conversion));
