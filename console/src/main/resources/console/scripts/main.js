@@ -2,7 +2,15 @@
 
 import { ApiClient } from "./core/api.js";
 import { Context } from "./core/context.js";
-import { fetchIsSignOnEnabled, finishSignOn, getToken, readGrant, saveGrant, startSignOn } from "./core/credentials.js";
+import {
+  endSignIn,
+  fetchIsSignOnEnabled,
+  finishSignOn,
+  getToken,
+  readGrant,
+  saveGrant,
+  startSignOn,
+} from "./core/credentials.js";
 import { html, patchChildren } from "./core/dom.js";
 import { parseAddress } from "./core/navigation.js";
 import { openCancelAllDialog } from "./dialogs/cancel-events.js";
@@ -48,6 +56,7 @@ const PAGE_FACTORIES = {
 };
 
 const root = document.body.appendChild(html.div());
+let isSigningOut = false;
 
 /** @param {string} [errorText] */
 async function showSignIn(errorText) {
@@ -91,9 +100,26 @@ async function signIn() {
  * @param {string} reason
  */
 function signOut(reason) {
+  if (isSigningOut) {
+    return;
+  }
   saveGrant(null);
   sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
   location.reload();
+}
+
+/** Ends the sign-in at the user's request. A reload would abort that request, so it comes last. */
+async function signOutUser() {
+  isSigningOut = true;
+  root.toggleAttribute("hidden", true);
+  const reason = await endSignIn().then(
+    () => "",
+    (error) => `You are signed out here, but the center has not ended the sign-in. ${error.message}`,
+  );
+  isSigningOut = false;
+  // It holds the draft of a new event.
+  history.replaceState(null, "");
+  signOut(reason);
 }
 
 /**
@@ -105,10 +131,7 @@ function startConsole(api, session) {
   const pages = new Map(Object.entries(PAGE_FACTORIES));
 
   function renderConsole() {
-    patchChildren(
-      root,
-      renderShell(context, parseAddress(location.hash).pageName, () => signOut("")),
-    );
+    patchChildren(root, renderShell(context, parseAddress(location.hash).pageName, signOutUser));
     for (const { renderDialog } of context.openDialogs) {
       renderDialog();
     }

@@ -126,8 +126,9 @@ public final class CenterNode {
         routes.addAll(new CustomerService(replica, services.registry(), services.exemptions()).createRoutes());
         var approvals = new ApprovalService(replica, services.events());
         approvals.registerMetrics(context.metrics());
+        backgroundTasks.repeatTask("approval-expiry", ApprovalService.EXPIRY_INTERVAL, approvals::expireRequests);
         routes.addAll(approvals.createRoutes());
-        routes.addAll(SignOnService.createRoutes(context, services.audit()));
+        routes.addAll(SignOnService.createRoutes(context, replica, services.audit()));
         routes.addAll(
                 new TelemetryRoutes(context, new TelemetrySampler(links, clock), services.tokens()::isTokenRevoked)
                         .createRoutes());

@@ -73,6 +73,8 @@ export class Context {
 
   /** @param {Api.Session} session */
   #setClock(session) {
+    // The identity provider can change the role at each renewal.
+    this.session = session;
     this.#clockOffsetMillis = Date.parse(session.time) - Date.now();
   }
 

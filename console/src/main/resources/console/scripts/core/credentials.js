@@ -2,7 +2,14 @@
 
 import { ApiClient } from "./api.js";
 
-/** @typedef {{ token: string, refreshToken?: string, lifetimeMillis?: number, requestedMillis?: number }} Grant */
+/**
+ * @typedef {object} Grant
+ * @property {string} token
+ * @property {string} [signInId] shared by duplicated tabs
+ * @property {string} [refreshToken]
+ * @property {number} [lifetimeMillis]
+ * @property {number} [requestedMillis]
+ */
 
 const GRANT_KEY = "gridshed.grant";
 const AUTHORIZATION_KEY = "gridshed.authorization";
@@ -15,6 +22,58 @@ const anonymousApi = new ApiClient(
 
 /** @type {Promise<void> | undefined} */
 let renewal;
+let renewalError = "";
+
+/** A rotated refresh token works once, so the tabs of a sign-in share each new grant, and its end. */
+const channel = globalThis.document && new BroadcastChannel(GRANT_KEY);
+channel?.addEventListener("message", ({ data }) => replaceGrant(data.signInId, data.grant));
+
+/**
+ * @param {string | undefined} signInId nothing changes if this tab has left that sign-in
+ * @param {Grant | null} grant
+ */
+function replaceGrant(signInId, grant) {
+  const present = readGrant();
+  if (present?.refreshToken && present.signInId === signInId) {
+    saveGrant(grant);
+    renewalError = "";
+  }
+}
+
+/**
+ * @param {string | undefined} signInId
+ * @param {Grant | null} grant
+ */
+function publishGrant(signInId, grant) {
+  replaceGrant(signInId, grant);
+  channel?.postMessage({ signInId, grant });
+}
+
+/** Returns why the sign-in is about to end, and the milliseconds until then. */
+export function findRenewalFailure() {
+  const { refreshToken, lifetimeMillis, requestedMillis = 0 } = readGrant() ?? {};
+  const reason = refreshToken ? renewalError : "The identity provider gave no refresh token.";
+  return lifetimeMillis && reason
+    ? { reason, remainingMillis: Math.max(0, requestedMillis + lifetimeMillis - Date.now()) }
+    : undefined;
+}
+
+/** Forgets the grant at once, and then ends its sign-in at the center. Rejects if that has not confirmed it. */
+export async function endSignIn() {
+  const grant = readGrant();
+  if (!grant?.refreshToken) {
+    saveGrant(null);
+    return;
+  }
+  publishGrant(grant.signInId, null);
+  await new ApiClient(
+    () => grant.token,
+    () => {},
+  ).sendChange(
+    { method: "POST", path: "v1/sign-on/revocations", body: { refresh_token: grant.refreshToken } },
+    crypto.randomUUID(),
+  );
+}
 
 /** @returns {Grant | null} */
 export function readGrant() {
@@ -35,7 +94,7 @@ export async function getToken() {
   const { refreshToken, lifetimeMillis = Infinity, requestedMillis = 0 } = readGrant() ?? {};
   const usedFraction = Math.abs(Date.now() - requestedMillis) / lifetimeMillis;
   if (refreshToken && usedFraction > 0.25) {
-    renewal ??= renewGrant(refreshToken);
+    renewal ??= renewGrant();
     if (usedFraction > 0.9) {
       await renewal;
     }
@@ -43,17 +102,22 @@ export async function getToken() {
   return readGrant()?.token ?? "none";
 }
 
-/** @param {string} refreshToken */
-async function renewGrant(refreshToken) {
+async function renewGrant() {
   const finishRenewal = () => {
     renewal = undefined;
   };
   try {
-    const grant = await fetchGrant("v1/sign-on/renewals", { refresh_token: refreshToken });
-    // The user may have signed out meanwhile.
-    saveGrant(readGrant() && grant);
+    const expiringToken = readGrant()?.token;
+    await navigator.locks.request(`${GRANT_KEY}.${readGrant()?.signInId}`, async () => {
+      const { token, refreshToken, signInId } = readGrant() ?? {};
+      if (refreshToken && token === expiringToken) {
+        const grant = await fetchGrant("v1/sign-on/renewals", { refresh_token: refreshToken });
+        publishGrant(signInId, { ...grant, signInId });
+      }
+    });
     finishRenewal();
-  } catch {
+  } catch (error) {
+    renewalError = /** @type {Error} */ (error).message;
     setTimeout(finishRenewal, RENEWAL_RETRY_MILLIS);
   }
 }
@@ -105,13 +169,8 @@ export async function finishSignOn() {
   if (!code) {
     throw new Error(`The identity provider refused the sign-in with error=${parameters.get("error")}.`);
   }
-  saveGrant(
-    await fetchGrant("v1/sign-on/tokens", {
-      code,
-      code_verifier: authorization.code_verifier,
-      redirect_uri: getRedirectUri(),
-    }),
-  );
+  const request = { code, code_verifier: authorization.code_verifier, redirect_uri: getRedirectUri() };
+  saveGrant({ ...(await fetchGrant("v1/sign-on/tokens", request)), signInId: crypto.randomUUID() });
 }
 
 function getRedirectUri() {

@@ -1,7 +1,7 @@
 /** @file The dialogs that approve or reject a request which needs a second person. */
 
 import { encodePath } from "../core/api.js";
-import { formatConstant, formatScope, formatTarget } from "../core/format.js";
+import { formatConstant, formatTarget } from "../core/format.js";
 import { renderCallout, renderProperties } from "../views/components.js";
 import { renderField, TEXT_INPUT } from "../views/forms.js";
 import { openChangeDialog } from "./dialog.js";
@@ -22,10 +22,12 @@ export function isOwnRequest({ session }, approval) {
  */
 export function openApproveDialog(context, approval) {
   const isOverride = isOwnRequest(context, approval);
+  // Only a refusal replaces what is shown, so that the total cannot change just before the click.
+  let shown = approval;
   openChangeDialog(context, {
     title: isOverride ? "Dispatch without a second approver?" : `Approve the request for ${approval.event_id}?`,
     renderDetails: () => [
-      renderRequest(context, approval),
+      renderRequest(context, shown),
       isOverride && [
         renderCallout("warning", "An emergency override is audited and raises an alert."),
         renderField("Reason", { ...TEXT_INPUT, name: "reason", required: true }),
@@ -33,10 +35,15 @@ export function openApproveDialog(context, approval) {
     ],
     confirmLabel: isOverride ? "Override and dispatch" : "Approve and dispatch",
     subject: `Approval for ${approval.event_id}`,
+    onRefused: async () => {
+      /** @type {Api.ApprovalPage} */
+      const page = await context.api.readJson("v1/approvals?limit=1000").catch(() => ({ items: [] }));
+      shown = page.items.find((item) => item.approval_id === approval.approval_id) ?? shown;
+    },
     createRequest: (values) => ({
       method: "POST",
       path: encodePath`v1/approvals/${approval.approval_id}/approve`,
-      body: isOverride ? { override_reason: values.getText("reason") } : {},
+      body: { override_reason: values.getText("reason"), total_mw: shown.total_mw },
     }),
   });
 }
@@ -61,13 +68,23 @@ export function openRejectDialog(context, approval) {
  * @param {Context} context
  * @param {Api.Approval} approval
  */
-function renderRequest(context, { creation, amendment, requested_by: requestedBy, total_mw: totalMw }) {
-  const { scope = creation && {}, steps, ...fields } = creation ?? amendment ?? {};
+function renderRequest(context, approval) {
+  const { creation, amendment, proposed_event: proposed, present_event: present } = approval;
+  const { scope = creation && {}, steps, confirm, ...fields } = creation ?? amendment ?? {};
   const { timeZone } = context;
   return renderProperties([
-    [creation ? "New event by" : "Amend by", requestedBy],
-    ["All events together", formatTarget(totalMw)],
-    ["Scope", scope && formatScope({ scope, left_out_regions: [] })],
+    [creation ? "New event by" : "Amend by", approval.requested_by],
+    ["All events together", formatTarget(approval.total_mw)],
+    ["Present target", present && formatTarget(present.target_mw)],
+    ["Present scope", present && formatWholeScope(present.scope)],
+    ["Present end", present && timeZone.formatDateTime(present.end)],
+    ["Scope", scope && formatWholeScope(scope)],
+    ["Hard end", proposed && timeZone.formatDateTime(proposed.hard_end)],
+    ["Request expires", timeZone.formatDateTime(approval.expires_at)],
+    [
+      "Warnings",
+      confirm ? "The requester has confirmed any warning, such as of a target above the capacity." : undefined,
+    ],
     [
       "Steps",
       steps
@@ -78,8 +95,24 @@ function renderRequest(context, { creation, amendment, requested_by: requestedBy
       ([name, value]) =>
         /** @type {[string, string]} */ ([
           formatConstant(name).replace(/ mw\b/, " MW").replace(/ s$/, " (s)"),
-          ["start", "end"].includes(name) ? timeZone.formatDateTime(String(value)) : String(value),
+          ["start", "end"].includes(name)
+            ? timeZone.formatDateTime(String(value))
+            : typeof value === "object"
+              ? JSON.stringify(value)
+              : String(value),
         ]),
     ),
   ]);
+}
+
+/**
+ * Names every filter and each of its values.
+ *
+ * @param {Api.Scope} scope
+ */
+function formatWholeScope(scope) {
+  const filters = Object.entries(scope)
+    .filter(([, values]) => values?.length > 0)
+    .map(([name, values]) => `${formatConstant(name)} ${values.join(", ")}`);
+  return filters.join(" · ") || "Whole fleet";
 }

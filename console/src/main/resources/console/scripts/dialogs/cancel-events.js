@@ -3,7 +3,7 @@
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatEventCount, formatTarget } from "../core/format.js";
-import { renderFallbackLinks, renderRegionLinks } from "../views/alerts.js";
+import { renderFallbackLinks, renderRegionLinks, renderSignInAlert } from "../views/alerts.js";
 import { renderCallout, renderFigures, renderResource, renderTable } from "../views/components.js";
 import { renderEventState } from "../views/event-table.js";
 import { RAMP_INPUT, renderCheckboxes, renderField, TEXT_INPUT } from "../views/forms.js";
@@ -43,6 +43,7 @@ export function openCancelDialog(context, resource) {
         ),
         renderField("Reason", { ...TEXT_INPUT, name: "reason" }, "Optional; for the audit log."),
       ),
+      renderSignInAlert(),
       renderOverride(),
       renderCutOffWarnings(context, regions),
       renderFallback(context, isUnanswered),
@@ -91,9 +92,11 @@ export function openCancelAllDialog(context) {
         ],
         "No unfinished event is known.",
       ),
+      renderHeldRequests(context),
       context.submissions.listOutstanding().some(({ request }) => request.path === "v1/events") &&
         renderCallout("critical", "A request for a new event has no answer yet. It may start after this stop."),
       monitor.isStale() && renderCallout("warning", "This list is stale. The cancel covers unlisted events too."),
+      renderSignInAlert(),
       renderOverride(),
       renderCutOffWarnings(context),
       renderFallback(context, isUnanswered),
@@ -103,6 +106,20 @@ export function openCancelAllDialog(context) {
     isStop: true,
     createRequest: (values) => ({ method: "POST", path: "v1/cancel-all", body: { immediate: readOverride(values) } }),
   });
+}
+
+/** @param {Context} context */
+function renderHeldRequests({ approvals, isCenter }) {
+  if (!isCenter) {
+    return html.p({ class: "muted" }, "Requests that await approval at the center stay open.");
+  }
+  const names = (approvals?.value?.items ?? [])
+    .filter((approval) => !approval.override_reason)
+    .map((approval) => `${approval.event_id} by ${approval.requested_by}`);
+  return (
+    names.length > 0 &&
+    renderCallout("warning", `This also withdraws the requests that await approval: ${names.join("; ")}.`)
+  );
 }
 
 /**

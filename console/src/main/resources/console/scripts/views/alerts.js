@@ -1,6 +1,7 @@
 /** @file The banners for stale data, approvals, and regions that are cut off or behind. They cannot be dismissed. */
 
 import { localizeMessage } from "../core/api-messages.js";
+import { findRenewalFailure } from "../core/credentials.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatDuration, formatNames, formatTarget } from "../core/format.js";
 import { isOwnRequest, openApproveDialog, openRejectDialog } from "../dialogs/approval.js";
@@ -14,9 +15,24 @@ export function renderAlerts(context) {
   const regions = context.monitor.health.value?.regions ?? [];
   return html.div({ class: "alerts" }, [
     context.monitor.isStale() && renderStaleAlert(context),
+    renderSignInAlert(),
     regions.map((region) => renderRegionAlert(context, region)),
     context.approvals?.value?.items.map((approval) => renderApprovalAlert(context, approval)),
   ]);
+}
+
+/** Renders a warning if the sign-in cannot be renewed. */
+export function renderSignInAlert() {
+  const failure = findRenewalFailure();
+  return (
+    failure &&
+    renderAlert(
+      "critical",
+      "Your sign-in cannot be renewed.",
+      `${failure.reason} Have a local token ready.`,
+      `Ends in ${formatDuration(failure.remainingMillis)}`,
+    )
+  );
 }
 
 /**

@@ -13,8 +13,10 @@ import io.gridshed.client.operator.Approval;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.core.center.ApprovalTable;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.HeldRequest;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.server.http.Route;
@@ -22,13 +24,30 @@ import io.gridshed.server.registry.RegionViews;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Lists, approves and rejects the requests that await a second person. */
 public record ApprovalService(CenterReplica replica, EventService events) {
+    public static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
+
+    /** Logs the expiry of each request that nobody has approved in time, so that the audit log has it. */
+    public void expireRequests() {
+        if (replica.isLeader()) {
+            replica.readState(state -> state.getApprovals().listRequests()).stream()
+                    .filter(held -> held.getOverrideReason().isEmpty()
+                            && held.getExpiresMillis() <= replica.getEarliestEpochMillis())
+                    .filter(held -> replica.readState(
+                                    state -> state.getApprovals().findOpenRequest(held.getApprovalId()))
+                            .isPresent())
+                    .forEach(held -> HeldRequests.expireRequest(replica, held));
+        }
+    }
+
     public List<Route> createRoutes() {
         String itemPath = Approval.PATH + "/{approval_id}";
         return List.of(
@@ -87,7 +106,7 @@ public record ApprovalService(CenterReplica replica, EventService events) {
                         .filter(held -> held.getApprovalId().compareTo(Strings.nullToEmpty(page.cursor())) > 0),
                 page.limit(),
                 HeldRequest::getApprovalId,
-                ApprovalService::describeRequest);
+                this::describeRequest);
     }
 
     /** Quotes the request anew, because capacities and the present time have changed since it was held. */
@@ -118,16 +137,19 @@ public record ApprovalService(CenterReplica replica, EventService events) {
                     .getGrantApprovalBuilder()
                     .setApprovalId(approvalId)
                     .setOverrideReason(Strings.nullToEmpty(request.overrideReason()));
+            Optional.ofNullable(request.totalMw())
+                    .map(RegionViews::toWatts)
+                    .ifPresent(operation.getGrantApprovalBuilder()::setReviewedWatts);
         });
     }
 
     private OperationResponse rejectRequest(Caller caller, String approvalId) {
-        return closeRequest(
-                caller,
-                "reject_request",
-                approvalId,
-                approvalId,
-                operation -> operation.setRejectApprovalId(approvalId));
+        return closeRequest(caller, "reject_request", approvalId, approvalId, operation -> {
+            operation.setRejectApprovalId(approvalId);
+            replica.readCurrentState(state -> state.getApprovals().findOpenRequest(approvalId))
+                    .map(ApprovalTable::describeRequest)
+                    .ifPresent(operation::setDetail);
+        });
     }
 
     private OperationResponse closeRequest(
@@ -144,16 +166,26 @@ public record ApprovalService(CenterReplica replica, EventService events) {
         return events.awaitOutcome(decision);
     }
 
-    private static Approval describeRequest(HeldRequest held) {
+    private Approval describeRequest(HeldRequest held) {
+        long nowMillis = replica.getEarliestEpochMillis();
+        Optional<EventRecord> proposed = Optional.of(held.getProposedEvent()).filter(_ -> held.hasProposedEvent());
+        Optional<EventRecord> current = replica.readState(
+                        state -> state.getEvents().findEvent(held.getEventId()))
+                .filter(_ -> held.getIsAmend());
         return new Approval(
                 held.getApprovalId(),
                 held.getEventId(),
                 held.getPrincipal(),
-                RegionViews.toMegawatts(held.getTotalWatts()),
+                RegionViews.toMegawatts(
+                        replica.readState(state -> state.getApprovals().computeTotalWatts(held, nowMillis))),
                 Instant.ofEpochMilli(held.getExpiresMillis()),
                 held.getIsAmend() ? null : parseRequest(held, EventRequest.class),
                 held.getIsAmend() ? parseRequest(held, AmendRequest.class) : null,
-                Strings.emptyToNull(held.getOverrideReason()));
+                Strings.emptyToNull(held.getOverrideReason()),
+                proposed.map(event -> EventViews.summarizeEvent(event, nowMillis))
+                        .orElse(null),
+                current.map(event -> EventViews.summarizeEvent(event, nowMillis))
+                        .orElse(null));
     }
 
     private static <T> T parseRequest(HeldRequest held, Class<T> type) {

@@ -118,7 +118,7 @@ public final class EventQuoter {
                         .filter(token -> token.getRole().equals(Role.OPENADR.name()))
                         .isPresent();
         if (!isGridOperator) {
-            ApprovalSettings.readSettings(getConfig.get()).createRule().ifPresent(operation::setApprovalRule);
+            ApprovalSettings.readSettings(getConfig.get()).createRule(links).ifPresent(operation::setApprovalRule);
         }
     }
 

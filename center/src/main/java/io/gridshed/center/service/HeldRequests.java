@@ -1,9 +1,11 @@
 package io.gridshed.center.service;
 
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.core.center.ApprovalTable;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.HeldRequest;
@@ -15,10 +17,10 @@ import java.util.Locale;
 import java.util.Optional;
 
 /** The requester's side of an approval: what lets the state machine hold a request, and what became of it. */
-record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
+record HeldRequests(ApprovalSettings settings, CenterReplica replica, RegionLinks links) {
     /** Subjects {@code operation}, which was prepared from {@code request}, to the threshold. */
     void addRule(OperatorRequest.Builder operation, Object request) {
-        settings.createRule()
+        settings.createRule(links)
                 .ifPresent(rule -> operation.setApprovalRule(rule.setHeldRequest(HeldRequest.newBuilder()
                         .setApprovalId(RegionViews.deriveId("a-", operation.getRequestId()))
                         .setEventId(
@@ -29,6 +31,16 @@ record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
                         .setRequestJson(Mappers.JSON.valueToTree(request).toString())
                         .setExpiresMillis(
                                 replica.getEpochMillis() + settings.timeout().toMillis()))));
+    }
+
+    static void expireRequest(CenterReplica replica, HeldRequest held) {
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setRequest(OperatorRequest.newBuilder()
+                        .setRequestId("expiry of " + held.getApprovalId())
+                        .setPrincipal(ApprovalTable.EXPIRY_PRINCIPAL)
+                        .setAction(ApprovalTable.EXPIRY_ACTION)
+                        .setDetail(ApprovalTable.describeRequest(held))
+                        .setRejectApprovalId(held.getApprovalId())));
     }
 
     /** Answers the request that {@code decision} has held: as pending, or with its final outcome. */
@@ -58,13 +70,7 @@ record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
         }
         if (held.isPresent()) {
             // Logged first, so that a node whose clock is behind cannot approve a request that was reported as refused.
-            replica.appendEntry(CenterEntry.newBuilder()
-                    .setRequest(OperatorRequest.newBuilder()
-                            .setRequestId("expiry of " + approvalId)
-                            .setPrincipal("timeout")
-                            .setAction("reject_request")
-                            .setDetail(Mappers.JSON.valueToTree(approvalId).toString())
-                            .setRejectApprovalId(approvalId)));
+            expireRequest(replica, held.get());
         }
         Decision outcome = replica.readCurrentState(
                         state -> state.getApprovals().findOutcome(approvalId))

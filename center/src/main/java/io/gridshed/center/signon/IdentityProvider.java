@@ -15,6 +15,7 @@ import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
 import com.nimbusds.oauth2.sdk.TokenResponse;
+import com.nimbusds.oauth2.sdk.TokenRevocationRequest;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
 import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
@@ -25,8 +26,10 @@ import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
+import com.nimbusds.openid.connect.sdk.OIDCScopeValue;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import com.nimbusds.openid.connect.sdk.Prompt;
 import com.nimbusds.openid.connect.sdk.UserInfoRequest;
 import com.nimbusds.openid.connect.sdk.UserInfoResponse;
 import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
@@ -41,12 +44,17 @@ import io.gridshed.client.http.ProblemType;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The client of an OpenID Connect provider, which it first calls at the first sign-in. Thread-safe. */
 final class IdentityProvider {
     private static final int TIMEOUT_MILLIS = 5000;
+
+    /** The provider may have rotated the refresh token, so its answer is awaited longer than any client waits. */
+    private static final int TOKEN_TIMEOUT_MILLIS = 60_000;
 
     private final OidcSettings settings;
     private final ClientID clientId;
@@ -74,9 +82,13 @@ final class IdentityProvider {
     SignOn.Authorization createAuthorization(URI redirectUri) {
         var state = new State();
         var verifier = new CodeVerifier();
-        URI url = new AuthenticationRequest.Builder(
-                        ResponseType.CODE, Scope.parse(settings.scope()), clientId, redirectUri)
+        Scope scope = Scope.parse(settings.scope());
+        URI url = new AuthenticationRequest.Builder(ResponseType.CODE, scope, clientId, redirectUri)
                 .endpointURI(discoverProvider().metadata().getAuthorizationEndpointURI())
+                // OpenID Connect Core, section 11: without this prompt, a provider ignores offline_access.
+                .prompt(scope.contains(OIDCScopeValue.OFFLINE_ACCESS) ? new Prompt(Prompt.Type.CONSENT) : null)
+                // The browser's session at the provider may be that of the previous user.
+                .maxAge(0)
                 .state(state)
                 .codeChallenge(verifier, CodeChallengeMethod.S256)
                 .build()
@@ -84,17 +96,22 @@ final class IdentityProvider {
         return new SignOn.Authorization(url.toString(), state.getValue(), verifier.getValue());
     }
 
-    User fetchUser(AuthorizationGrant grant) {
+    /** @param saveRefreshToken gets a new refresh token before any later step can fail */
+    User fetchUser(AuthorizationGrant grant, Consumer<String> saveRefreshToken) {
         Discovery provider = discoverProvider();
         URI endpoint = provider.metadata().getTokenEndpointURI();
         TokenRequest.Builder request = clientSecret == null
                 ? new TokenRequest.Builder(endpoint, clientId, grant)
                 : new TokenRequest.Builder(endpoint, new ClientSecretBasic(clientId, clientSecret), grant);
         try {
-            TokenResponse response = OIDCTokenResponseParser.parse(
-                    configureRequest(request.build().toHTTPRequest()).send());
+            HTTPRequest httpRequest = configureRequest(request.build().toHTTPRequest());
+            httpRequest.setReadTimeout(TOKEN_TIMEOUT_MILLIS);
+            TokenResponse response = OIDCTokenResponseParser.parse(httpRequest.send());
             checkSuccess(response);
             OIDCTokens tokens = ((OIDCTokenResponse) response).getOIDCTokens();
+            Optional.ofNullable(tokens.getRefreshToken())
+                    .map(RefreshToken::getValue)
+                    .ifPresent(saveRefreshToken);
             // A refresh need not return an ID token, and some providers list groups only at their UserInfo endpoint.
             ClaimsSet claims = tokens.getIDToken() == null
                     ? new ClaimsSet()
@@ -110,6 +127,22 @@ final class IdentityProvider {
             throw ProblemType.UNAUTHENTICATED.createException(
                     "The identity provider's answer is invalid: " + e.getMessage());
         } catch (IOException | GeneralException | JOSEException e) {
+            throw describeOutage(e);
+        }
+    }
+
+    /** Revokes the token as in RFC 7009, if the provider offers that. */
+    void revokeToken(RefreshToken token) {
+        URI endpoint = discoverProvider().metadata().getRevocationEndpointURI();
+        if (endpoint == null) {
+            return;
+        }
+        TokenRevocationRequest request = clientSecret == null
+                ? new TokenRevocationRequest(endpoint, clientId, token)
+                : new TokenRevocationRequest(endpoint, new ClientSecretBasic(clientId, clientSecret), token);
+        try {
+            configureRequest(request.toHTTPRequest()).send().ensureStatusCode(200);
+        } catch (IOException | GeneralException e) {
             throw describeOutage(e);
         }
     }

@@ -1,8 +1,10 @@
 package io.gridshed.center.signon;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -10,11 +12,18 @@ import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
+import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.service.AuditService;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Principal;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.auth.SignOn;
+import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.core.center.ApprovalTable;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.http.Route;
@@ -25,36 +34,44 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges the provider's grant for a short-lived token of the cluster. Each renewal asks the provider again. The client
- * holds all state, so any node serves any step.
+ * Exchanges the provider's grant for a short-lived token of the cluster. Each renewal asks the provider again. Any node
+ * serves any step, but a renewal whose answer was lost must be repeated at the same node.
  */
 public final class SignOnService {
+    private static final Logger LOG = LoggerFactory.getLogger(SignOnService.class);
+
     /** The routes need no token, so this bounds the load that anybody can put on the provider. */
     private static final int MAX_CONCURRENT_CALL_COUNT = 32;
 
     private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT);
+    private final RefreshTokenChains chains = new RefreshTokenChains();
+    private final CenterReplica replica;
     private final OidcSettings settings;
     private final IdentityProvider provider;
     private final TokenAuthority authority;
     private final TimeSource timeSource;
     private final AuditService audit;
 
-    private SignOnService(NodeContext context, AuditService audit) {
+    private SignOnService(NodeContext context, CenterReplica replica, AuditService audit) {
         settings = OidcSettings.readSettings(context.config());
         provider = new IdentityProvider(settings, context.secrets().directory());
         authority = new TokenAuthority(context.secrets().readTokenSecrets());
         timeSource = context.timeSource();
+        this.replica = replica;
         this.audit = audit;
     }
 
-    public static List<Route> createRoutes(NodeContext context, AuditService audit) {
+    public static List<Route> createRoutes(NodeContext context, CenterReplica replica, AuditService audit) {
         Optional<SignOnService> service = Optional.ofNullable(
                         context.config().settings().get(OidcSettings.SECTION))
-                .map(_ -> new SignOnService(context, audit));
+                .map(_ -> new SignOnService(context, replica, audit));
         Supplier<SignOnService> getService = () -> service.orElseThrow(
                 () -> ProblemType.NOT_FOUND.createException("Single sign-on needs settings.oidc in cluster.yaml"));
         return List.of(
@@ -76,7 +93,20 @@ public final class SignOnService {
                         .acceptJson(SignOn.RenewalRequest.class)
                         .respondWithJson(
                                 SignOn.Grant.class,
-                                request -> getService.get().renewToken(request.readJson(SignOn.RenewalRequest.class))));
+                                request -> getService.get().renewToken(request.readJson(SignOn.RenewalRequest.class))),
+                Route.defineRoute(
+                                "POST",
+                                SignOn.REVOCATIONS_PATH,
+                                Permission.READ_SESSION,
+                                "End the sign-in of a refresh token")
+                        .acceptJson(SignOn.RenewalRequest.class)
+                        .respondWithJson(
+                                SignOn.class,
+                                request -> getService
+                                        .get()
+                                        .endSignIn(
+                                                request.getPrincipal(),
+                                                request.readJson(SignOn.RenewalRequest.class))));
     }
 
     private SignOn.Authorization startSignIn(SignOn.AuthorizationRequest request) {
@@ -84,23 +114,58 @@ public final class SignOnService {
     }
 
     private SignOn.Grant finishSignIn(SignOn.CodeRequest request) {
-        SignOn.Grant grant = issueGrant(
+        SignOn.Grant grant = callProvider(() -> issueGrant(
                 new AuthorizationCodeGrant(
                         new AuthorizationCode(request.code()),
                         URI.create(request.redirectUri()),
                         new CodeVerifier(request.codeVerifier())),
-                null);
+                null,
+                _ -> {}));
         audit.recordAction(grant.principal().name(), "sign_in", grant.principal());
         return grant;
     }
 
     private SignOn.Grant renewToken(SignOn.RenewalRequest request) {
-        return issueGrant(new RefreshTokenGrant(new RefreshToken(request.refreshToken())), request.refreshToken());
+        return callProvider(() -> chains.callWithChain(request.refreshToken(), chain -> {
+            String token = chain.getNewestToken();
+            // No barrier: a center without a quorum must still renew the tokens that cancel at the regions.
+            if (replica.readState(state -> state.findDecision(getSignOutKey(token)))
+                    .isPresent()) {
+                throw ProblemType.UNAUTHENTICATED.createException("The user has signed out. Sign in again.");
+            }
+            return issueGrant(new RefreshTokenGrant(new RefreshToken(token)), token, chain::addToken);
+        }));
     }
 
-    private SignOn.Grant issueGrant(AuthorizationGrant grant, @Nullable String previousRefreshToken) {
+    /** The center records the sign-out itself, because a provider need not offer revocation. */
+    private SignOn endSignIn(Principal principal, SignOn.RenewalRequest request) {
+        Checks.checkInput(
+                principal.tokenId().startsWith(ApprovalTable.SIGN_ON_TOKEN_PREFIX),
+                "A local token has no sign-in to end");
+        String token = chains.callWithChain(request.refreshToken(), RefreshTokenChains.Chain::getNewestToken);
+        new RequestRunner(replica)
+                .commitRequest(
+                        new Caller(principal.name(), getSignOutKey(token)),
+                        "sign_out",
+                        principal.name(),
+                        operation -> operation.setIsRepeatable(true));
+        try {
+            provider.revokeToken(new RefreshToken(token));
+        } catch (ProblemException e) {
+            LOG.warn("The refresh token of principal={} was not revoked: {}", principal.name(), e.getMessage());
+        }
+        return new SignOn(true);
+    }
+
+    /** No client's key has a space. */
+    private static String getSignOutKey(String refreshToken) {
+        return "sign-out of " + Hashing.sha256().hashString(refreshToken, UTF_8);
+    }
+
+    private SignOn.Grant issueGrant(
+            AuthorizationGrant grant, @Nullable String previousRefreshToken, Consumer<String> saveRefreshToken) {
         Instant expiresAt = Instant.ofEpochMilli(timeSource.getEpochMillis()).plus(settings.tokenLifetime());
-        IdentityProvider.User user = callProvider(() -> provider.fetchUser(grant));
+        IdentityProvider.User user = provider.fetchUser(grant, saveRefreshToken);
         Principal principal = createPrincipal(user.claims(), expiresAt);
         RefreshToken refreshToken = user.refreshToken();
         return new SignOn.Grant(
@@ -125,7 +190,11 @@ public final class SignOnService {
                 .orElseThrow(() -> ProblemType.FORBIDDEN.createException(
                         "settings.oidc.roles has none of the groups=%s of %s".formatted(groups, name)))
                 .role();
-        return new Principal(RegionViews.deriveId("oidc-", claims.getStringClaim("sub")), name, role, expiresAt);
+        return new Principal(
+                RegionViews.deriveId(ApprovalTable.SIGN_ON_TOKEN_PREFIX, claims.getStringClaim("sub")),
+                name,
+                role,
+                expiresAt);
     }
 
     private <T> T callProvider(Supplier<T> call) {

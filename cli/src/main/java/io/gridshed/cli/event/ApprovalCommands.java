@@ -40,7 +40,7 @@ final class ApprovalCommands {
                 return response;
             }
             OperationResponse approval =
-                    approveRequest(client, UUID.randomUUID().toString(), response.approvalId());
+                    approveRequest(client, UUID.randomUUID().toString(), response.approvalId(), null);
             if (approval.outcome() == Outcome.REFUSED) {
                 throw ProblemType.PENDING.createException("The override of approval_id=%s was refused: %s"
                         .formatted(response.approvalId(), approval.detail()));
@@ -48,11 +48,12 @@ final class ApprovalCommands {
             return request.get();
         }
 
-        OperationResponse approveRequest(OperatorClient client, String idempotencyKey, String approvalId) {
+        OperationResponse approveRequest(
+                OperatorClient client, String idempotencyKey, String approvalId, @Nullable Double totalMw) {
             return client.sendChange(
                     idempotencyKey,
                     ApiRequest.createRequest("POST", Approval.PATH + "/{}/approve", approvalId)
-                            .withJson(new Approval.Request(reason)));
+                            .withJson(new Approval.Request(reason, totalMw)));
         }
     }
 
@@ -61,12 +62,18 @@ final class ApprovalCommands {
         @Parameters(paramLabel = "APPROVAL_ID", description = ID_DESCRIPTION)
         private String approvalId = "";
 
+        @Option(
+                names = "--total-mw",
+                paramLabel = "MW",
+                description = "The total of all events that you approve (default: that at the time of the request).")
+        private @Nullable Double totalMw;
+
         @Mixin
         private OverrideOption override = new OverrideOption();
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
-            return override.approveRequest(client, idempotencyKey, approvalId);
+            return override.approveRequest(client, idempotencyKey, approvalId, totalMw);
         }
     }
 

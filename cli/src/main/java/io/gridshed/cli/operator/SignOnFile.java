@@ -14,11 +14,14 @@ import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,9 @@ public record SignOnFile(Path file) {
 
     /** Per node. A cancel at a cut-off region must not wait long for the center. */
     private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** For a node that has answered, once no command can run without the renewal. */
+    private static final Duration EXPIRED_RENEWAL_TIMEOUT = Duration.ofSeconds(30);
 
     /** @param requestedAt by this machine's clock */
     private record Content(List<URI> centerUrls, SignOn.Grant grant, Instant requestedAt) {}
@@ -61,10 +67,19 @@ public record SignOnFile(Path file) {
                 return grant.token();
             }
             ApiRequest request = ApiRequest.createRequest("POST", SignOn.RENEWALS_PATH)
-                    .withJson(new SignOn.RenewalRequest(grant.refreshToken()));
-            try (OperatorClient client = createAnonymousClient(content.centerUrls(), authorityFile)) {
-                grant = client.sendRequest(request.withAttemptTimeout(RENEWAL_TIMEOUT), SignOn.Grant.class);
-                saveGrant(content.centerUrls(), grant, now);
+                    .withJson(new SignOn.RenewalRequest(grant.refreshToken()))
+                    .withAttemptTimeout(usedFraction < 0.9 ? RENEWAL_TIMEOUT : EXPIRED_RENEWAL_TIMEOUT);
+            try {
+                // Only the node that had a refresh token knows its successor, so a repetition must go there first.
+                URI node = findAnsweringNode(content.centerUrls(), authorityFile);
+                List<URI> centerUrls = Stream.concat(Stream.of(node), content.centerUrls().stream())
+                        .distinct()
+                        .toList();
+                saveGrant(centerUrls, grant, content.requestedAt());
+                try (OperatorClient client = createAnonymousClient(List.of(node), authorityFile)) {
+                    grant = client.sendRequest(request, SignOn.Grant.class);
+                }
+                saveGrant(centerUrls, grant, now);
             } catch (ProblemException e) {
                 if (usedFraction >= 1) {
                     throw ProblemType.UNAUTHENTICATED.createException(
@@ -77,5 +92,43 @@ public record SignOnFile(Path file) {
         } catch (IOException e) {
             throw new InvalidInputException(file + ": cannot be read or renewed. Run 'gridshed login'.", e);
         }
+    }
+
+    /**
+     * Ends the sign-in at the center, and deletes the file in any case.
+     *
+     * @throws ProblemException if the center has not confirmed that
+     */
+    public void endSignIn(Path authorityFile) throws IOException {
+        if (!Files.exists(file)) {
+            return;
+        }
+        try {
+            String token = readToken(authorityFile);
+            Content content = Mappers.JSON.readValue(file.toFile(), Content.class);
+            try (var client = new OperatorClient(content.centerUrls(), authorityFile, token, Duration.ZERO)) {
+                Optional.ofNullable(content.grant().refreshToken())
+                        .ifPresent(refreshToken -> client.sendRequest(
+                                ApiRequest.createRequest("POST", SignOn.REVOCATIONS_PATH)
+                                        .withJson(new SignOn.RenewalRequest(refreshToken)),
+                                SignOn.class));
+            }
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private static URI findAnsweringNode(List<URI> centerUrls, Path authorityFile) {
+        for (URI node : centerUrls) {
+            try (OperatorClient client = createAnonymousClient(List.of(node), authorityFile)) {
+                client.sendRequest(
+                        ApiRequest.createRequest("GET", SignOn.PATH).withAttemptTimeout(RENEWAL_TIMEOUT), SignOn.class);
+                return node;
+            } catch (ProblemException e) {
+                LOG.debug("url={} does not answer: {}", node, e.getMessage());
+            }
+        }
+        throw ProblemType.UNAVAILABLE.createException(
+                "No node of the center answers at urls=%s.".formatted(centerUrls));
     }
 }

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ConnectionOptions;
 import io.gridshed.cli.operator.SignOnFile;
 import io.gridshed.client.auth.SignOn;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.ApiRequest;
@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -54,15 +53,24 @@ public final class LoginCommand implements Callable<Integer> {
     private int port = 7399;
 
     /** {@code gridshed logout}. */
-    @Command(name = "logout", description = "Delete the sign-in that 'login' saved.")
+    @Command(name = "logout", description = "End and delete the sign-in that 'login' saved.")
     public static final class Logout implements Callable<Integer> {
+        @Spec
+        private CommandSpec command;
+
         @Mixin
-        private DataDirectoryOption dataDirectory;
+        private ConnectionOptions connection;
 
         @Override
         public Integer call() throws IOException {
-            Files.deleteIfExists(
-                    SignOnFile.locateFile(dataDirectory.getClusterDirectory()).file());
+            try {
+                connection.getSignOnFile().endSignIn(connection.getAuthorityFile());
+            } catch (ProblemException | InvalidInputException e) {
+                command.commandLine()
+                        .getErr()
+                        .println("gridshed: The saved sign-in is deleted, but the center has not ended it: "
+                                + e.getMessage());
+            }
             return ExitStatus.SUCCESS;
         }
     }

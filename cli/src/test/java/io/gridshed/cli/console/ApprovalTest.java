@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -123,6 +124,44 @@ class ApprovalTest {
                         .out())
                 .contains("refused", expectedDetail);
         assertThat(cluster.runCli(command).out()).contains("refused", expectedDetail);
+        assertThat(listAuditActions(approvalId))
+                .containsExactly(
+                        "hold_request", closingCommand.contains("reject") ? "reject_request" : "withdraw_request");
+    }
+
+    @Test
+    void refusesAnApprovalOfAHigherTotalThanWasShown() throws IOException {
+        String firstId = holdRequest(formatCreation("twin-1", 11));
+        String secondId = holdRequest(formatCreation("twin-2", 11));
+        cluster.runForJson("event approve", firstId, "--token-file", approverToken);
+
+        assertThat(cluster.runForJson("event approvals").findValuesAsText("total_mw"))
+                .contains("22.0");
+        assertThat(cluster.runCli("event approve", secondId, "--token-file", approverToken)
+                        .out())
+                .contains("refused", "22.0 MW");
+        cluster.runForJson("event approve --total-mw 22", secondId, "--token-file", approverToken);
+    }
+
+    @Test
+    void withdrawsAnAmendOfAnEventThatHasChanged() throws IOException {
+        cluster.runForJson(formatCreation("changed", 5));
+        String approvalId = holdRequest("event amend changed --confirm --target-mw 11");
+        cluster.runForJson("event amend changed --confirm --target-mw 2");
+
+        assertThat(cluster.runCli("event approve", approvalId, "--token-file", approverToken)
+                        .out())
+                .contains("refused", "was amended");
+        assertThat(readRegionalTargetMw("changed")).isEqualTo(2);
+    }
+
+    /** Leaves out refused requests. */
+    private List<String> listAuditActions(String searchText) throws IOException {
+        return cluster.runForJson("audit list --search", searchText).findParents("action").stream()
+                .filter(entry -> entry.get("refusal").asText().isEmpty())
+                .sorted(Comparator.comparingLong(entry -> entry.get("sequence").asLong()))
+                .map(entry -> entry.get("action").asText())
+                .toList();
     }
 
     @Test
@@ -135,7 +174,7 @@ class ApprovalTest {
                     .atMost(InProcessCluster.TIMEOUT)
                     .untilAsserted(
                             () -> assertThat(cluster.runCli(command).out()).contains("refused", "timeout"));
-            assertThat(cluster.runCli("audit list").out()).containsPattern("timeout +reject_request");
+            assertThat(cluster.runCli("audit list").out()).containsPattern("timeout +expire_request");
         } finally {
             restartCenter(config);
         }

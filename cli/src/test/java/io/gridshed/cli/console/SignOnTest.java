@@ -3,6 +3,8 @@ package io.gridshed.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Page;
 import io.gridshed.cli.Main;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.client.config.ClusterConfig;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Signs in with Chromium at npm's {@code oidc-provider}, for the console and for the CLI. */
@@ -41,8 +44,98 @@ class SignOnTest {
     private int loginPort;
 
     @Test
-    void mapsGroupsToRolesAndEndsTheAccessOfADisabledUser() throws IOException {
-        ClusterConfig config = InProcessCluster.createConfig(List.of("north"), ZoneOffset.UTC, 300);
+    void mapsGroupsToRolesAndEndsTheAccessOfADisabledUser() throws Throwable {
+        runWithProvider(TOKEN_LIFETIME, provider -> {
+            checkUserWithoutRole();
+            checkDispatcher();
+            checkOutage(provider);
+        });
+    }
+
+    @Test
+    void staysSignedInThroughFaultsOfTheProviderUntilTheSignOut() throws Throwable {
+        runWithProvider(Duration.ofSeconds(20), _ -> {
+            importDevice();
+            setGroups(Map.of("ada", List.of("control-room"), "grace", List.of("staff")));
+            cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id running");
+            try (ConsoleTab tab = signInToConsole("ada")) {
+                tab.awaitText("body", "ada@utility.example", "running");
+                // A window that a page opens copies its session storage, as a duplicated tab does.
+                Page duplicate = tab.page.waitForPopup(() -> tab.page.evaluate("() => { open(location.href); }"));
+                duplicate.locator("header").waitFor();
+                tab.clickButton("Stop all…");
+                awaitRenewal(tab, "slow-token");
+                awaitRenewal(tab, "failing-me");
+                awaitRenewal(tab, "no-fault");
+                tab.clickButton("Stop all events");
+                tab.awaitText("body", "Cancel of all events: acknowledged");
+                assertThat(duplicate.locator("header").innerText()).contains("ada@utility.example");
+                checkApproversOfOneKind(readGrant(tab).get("token").asText());
+
+                setGroups(Map.of("ada", List.of("staff"), "grace", List.of("staff")));
+                tab.awaitText(".user", "viewer");
+                assertThat(tab.findButton("Stop all…").count()).isZero();
+
+                String refreshToken = readGrant(tab).get("refreshToken").asText();
+                tab.clickButton("Sign out");
+                duplicate.locator(".sign-in").waitFor();
+                tab.clickButton("Use single sign-on");
+                assertThat(callCenter("none", "/v1/sign-on/renewals", "{\"refresh_token\":\"" + refreshToken + "\"}"))
+                        .containsAnyOf("has signed out", "invalid_grant");
+                tab.page.fill("[name=login]", "grace");
+                tab.page.fill("[name=password]", "any");
+                tab.clickButton("Sign-in");
+                tab.clickButton("Continue");
+                tab.awaitText(".user", "grace@utility.example");
+
+                setGroups(Map.of());
+                tab.awaitText(".alerts", "Your sign-in cannot be renewed");
+            }
+            assertThat(cluster.runCli("audit list").out()).containsPattern("ada@utility.example +sign_out");
+        });
+    }
+
+    /** A person has a local token besides the sign-in, so neither may approve the other's request. */
+    private void checkApproversOfOneKind(String signedOnToken) throws IOException, InterruptedException {
+        String response =
+                callCenter(signedOnToken, "/v1/events", "{\"target_mw\":11,\"duration_s\":60,\"confirm\":true}");
+        assertThat(cluster.runCli(
+                                "event approve",
+                                Mappers.JSON
+                                        .readTree(response)
+                                        .get("approval_id")
+                                        .asText())
+                        .out())
+                .contains("refused", "single sign-on");
+    }
+
+    private void awaitRenewal(ConsoleTab tab, String faultName) throws IOException {
+        Path fault = Files.createFile(directory.resolve(faultName));
+        String token = readGrant(tab).get("token").asText();
+        tab.page.waitForCondition(() -> faultName.equals("no-fault") || !Files.exists(fault));
+        tab.page.waitForCondition(
+                () -> !readGrant(tab).path("token").asText(token).equals(token));
+    }
+
+    private static JsonNode readGrant(ConsoleTab tab) {
+        return Mappers.JSON.valueToTree(
+                tab.page.evaluate("() => JSON.parse(sessionStorage.getItem('gridshed.grant')) ?? {}"));
+    }
+
+    private String callCenter(String token, String path, String body) throws IOException, InterruptedException {
+        return InProcessCluster.runCurl(
+                        cluster.directory.getSecrets(),
+                        cluster.directory.readConfig().getNode("center-1"),
+                        path,
+                        "-HAuthorization: Bearer " + token,
+                        "--json",
+                        body)
+                .out();
+    }
+
+    private void runWithProvider(Duration tokenLifetime, ThrowingConsumer<Process> checks) throws Throwable {
+        ClusterConfig config = InProcessCluster.createConfig(List.of("north"), ZoneOffset.UTC, 300)
+                .withSettings("approval", Map.of("threshold_mw", 10));
         ClusterDirectory files = ClusterDirectory.locateCluster(directory.resolve("cluster"));
         ClusterInitializer.initializeCluster(files, config);
         consoleUrl = config.getNode("center-1").getOperatorUri() + "/";
@@ -57,17 +150,14 @@ class SignOnTest {
                     .findFirst()
                     .orElseThrow();
             Files.writeString(files.getSecrets().directory().resolve("oidc.secret"), "client-secret");
-            files.writeConfig(
-                    config.withSettings("oidc", Mappers.YAML.readTree("""
+            files.writeConfig(config.withSettings("oidc", Mappers.YAML.readTree("""
                     {issuer: "%s", client_id: gridshed, client_secret_file: oidc.secret, ca_file: ca.pem, token_lifetime: %s,
                      roles: [{group: control-room, role: dispatcher}, {group: staff, role: viewer}]}
-                    """.formatted(issuer, TOKEN_LIFETIME))));
+                    """.formatted(issuer, tokenLifetime))));
             try (var started = new InProcessCluster(directory.resolve("cluster"), SystemTimeSource.INSTANCE)) {
                 cluster = started;
                 cluster.awaitRegions();
-                checkUserWithoutRole();
-                checkDispatcher();
-                checkOutage(provider);
+                checks.accept(provider);
             }
         } finally {
             provider.destroyForcibly();
@@ -81,12 +171,16 @@ class SignOnTest {
         }
     }
 
-    private void checkDispatcher() throws IOException {
+    private void importDevice() throws IOException {
         cluster.runForJson(
                 "device import",
                 Files.writeString(
                         directory.resolve("devices.csv"),
                         "device_id,region,device_type,rated_kw\nd1,north,battery,5\n"));
+    }
+
+    private void checkDispatcher() throws IOException {
+        importDevice();
         setGroups(Map.of("ada", List.of("staff", "control-room")));
         try (ConsoleTab tab = signInToConsole("ada")) {
             tab.awaitText("body", "ada@utility.example", "dispatcher");

@@ -144,7 +144,8 @@ class ApiDescriptionTest {
                         "/openadr3/3.1.0/auth/token",
                         SignOn.AUTHORIZATIONS_PATH,
                         SignOn.TOKENS_PATH,
-                        SignOn.RENEWALS_PATH);
+                        SignOn.RENEWALS_PATH,
+                        SignOn.REVOCATIONS_PATH);
     }
 
     /** An unknown query parameter is rejected after authorization and before the handler, so nothing changes. */

@@ -10,6 +10,7 @@ public record SignOn(boolean isEnabled) {
     public static final String AUTHORIZATIONS_PATH = PATH + "/authorizations";
     public static final String TOKENS_PATH = PATH + "/tokens";
     public static final String RENEWALS_PATH = PATH + "/renewals";
+    public static final String REVOCATIONS_PATH = PATH + "/revocations";
 
     /** Names the address, registered at the provider, to which the browser returns. */
     public record AuthorizationRequest(String redirectUri) {

@@ -70,7 +70,6 @@ public final class CenterRecovery {
         inputs.cells().forEach(this::checkArchiveIsComplete);
         raiseCounters();
         mergeSets();
-        center.getApprovals().closeOpenRequests();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
         inputs.cells().keySet().forEach(this::fenceCell);
@@ -92,6 +91,7 @@ public final class CenterRecovery {
                         .setPrincipal(PRINCIPAL)
                         .setAction(inputs.isBackup() ? BACKUP_ACTION : ARCHIVE_ACTION)
                         .setDetail("sites=" + new TreeSet<>(inputs.lostSites())));
+        center.getApprovals().closeOpenRequests(PRINCIPAL, inputs.nowMillis());
     }
 
     private void checkArchiveIsComplete(String region, RegionStateMachine cell) {

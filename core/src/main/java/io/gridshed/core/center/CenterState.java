@@ -97,10 +97,10 @@ public final class CenterState {
         events = new EventTable(store, version);
         openAdr = new OpenAdrTable(events, resultVersions, store);
         decisions = new DecisionTable(store);
-        approvals = new ApprovalTable(events, decisions);
         meters = new MeterRegistry(store);
         homeHistory = new HomeHistory(directory, store, version);
         auditLog = new AuditLog(store);
+        approvals = new ApprovalTable(events, decisions, auditLog);
         ledger = new PaymentLedger(store);
         resources = new ResourceTable(store);
         feed = new FeedTable(store);
@@ -382,14 +382,16 @@ public final class CenterState {
             decisions.putRecord(decision);
         }
 
-        auditLog.appendRecord(AuditRecord.newBuilder()
-                .setTimeMillis(nowMillis)
-                .setSite(CENTER_SITE)
-                .setPrincipal(request.getPrincipal())
-                .setAction(request.getAction())
-                .setRequestId(request.getRequestId())
-                .setRefusal(decision.getRefusal().getDetail())
-                .setDetail(request.getDetail()));
+        auditLog.appendRecord(approvals.markHeldRequest(
+                decision,
+                AuditRecord.newBuilder()
+                        .setTimeMillis(nowMillis)
+                        .setSite(CENTER_SITE)
+                        .setPrincipal(request.getPrincipal())
+                        .setAction(request.getAction())
+                        .setRequestId(request.getRequestId())
+                        .setRefusal(decision.getRefusal().getDetail())
+                        .setDetail(request.getDetail())));
         return decision;
     }
 
@@ -422,8 +424,7 @@ public final class CenterState {
                                 excludeRolledBackCells(request.getAmendEvent()), nowMillis, earliestMillis, gate));
             case CANCEL_EVENTS ->
                 approvals.withdrawRequests(
-                        request.getCancelEvents(),
-                        openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis));
+                        request, nowMillis, openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis));
             case REJECT_APPROVAL_ID -> approvals.rejectRequest(request.getRejectApprovalId(), request.getPrincipal());
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(

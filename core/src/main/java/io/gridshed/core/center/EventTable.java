@@ -104,25 +104,25 @@ public final class EventTable {
 
     /** Returns the time after which no region curtails, counting the regions that follow an earlier revision. */
     public static long getHardEndMillis(EventRecord event) {
-        long newestMillis = computeHardEndMillis(event, event.getCancelMillis());
         return event.getSharesMap().values().stream()
-                .mapToLong(share -> {
-                    // A region that has refused the newest revision keeps its earlier hard end.
-                    boolean hasRefused =
-                            share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
-                    long estimateMillis =
-                            hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
-                    if (event.getIsCancelled()) {
-                        // A region that had finished the event gets no cancel, so it confirms no hard end.
-                        estimateMillis = selectEarlierTime(share.getFinishMillis(), estimateMillis);
-                    }
-                    // The estimate of a cancel's hard end comes from a center node's clock, which may be wrong.
-                    long hardEndMillis =
-                            share.getCancelHardEndMillis() == 0 ? estimateMillis : share.getCancelHardEndMillis();
-                    return selectEarlierTime(share.getLocalHardEndMillis(), hardEndMillis);
-                })
+                .mapToLong(share -> getHardEndMillis(event, share))
                 .max()
-                .orElse(newestMillis);
+                .orElseGet(() -> computeHardEndMillis(event, event.getCancelMillis()));
+    }
+
+    /** Returns the time after which the region of {@code share} does not curtail. */
+    static long getHardEndMillis(EventRecord event, Share share) {
+        long newestMillis = computeHardEndMillis(event, event.getCancelMillis());
+        // A region that has refused the newest revision keeps its earlier hard end.
+        boolean hasRefused = share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
+        long estimateMillis = hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
+        if (event.getIsCancelled()) {
+            // A region that had finished the event gets no cancel, so it confirms no hard end.
+            estimateMillis = selectEarlierTime(share.getFinishMillis(), estimateMillis);
+        }
+        // The estimate of a cancel's hard end comes from a center node's clock, which may be wrong.
+        long hardEndMillis = share.getCancelHardEndMillis() == 0 ? estimateMillis : share.getCancelHardEndMillis();
+        return selectEarlierTime(share.getLocalHardEndMillis(), hardEndMillis);
     }
 
     /** @param knownMillis 0 if unknown */
@@ -373,6 +373,16 @@ public final class EventTable {
         EventRecord event = findEvent(delivery.getEventId()).orElse(null);
         if (event == null) {
             return;
+        }
+        if (!isVersion5()) {
+            updateShare(
+                    delivery.getEventId(),
+                    delivery.getRegion(),
+                    share -> share.toBuilder()
+                            .clearReplacedTargets()
+                            .addAllReplacedTargets(CurtailedLoad.listReplacedTargets(
+                                    event, delivery.getRegion(), delivery.getDeliveredRevision(), nowMillis))
+                            .build());
         }
         if (delivery.hasCancelRampMillis()) {
             // This bound holds although a later cancel may still be undelivered.

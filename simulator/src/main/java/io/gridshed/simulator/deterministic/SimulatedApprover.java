@@ -36,7 +36,7 @@ final class SimulatedApprover {
             context.model().approvedEventIds.add(eventId);
             call = context.random().drawBoolean(0.8)
                     ? approval.withPrincipal("approver")
-                    : approval.withJson(new Approval.Request("emergency"));
+                    : approval.withJson(new Approval.Request("emergency", null));
         } else {
             call = context.random().drawBoolean(0.7)
                     ? approval

@@ -2,7 +2,6 @@ package io.gridshed.core.center;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.region.EventScopes;
 import io.gridshed.core.region.proto.EventStep;
 import java.util.List;
 import java.util.Optional;
@@ -10,14 +9,14 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Sums the targets of the events that hold devices at one time, ramp-ins and restore windows included. */
-final class ConcurrentTargets {
-    private ConcurrentTargets() {}
+/** The rule of {@link ApprovalThreshold} for entries of format version 5, which must replay unchanged. */
+final class Version5ConcurrentTargets {
+    private Version5ConcurrentTargets() {}
 
     /** Returns the highest sum at a time at which {@code revised} asks for more than its present revision, or else 0. */
     static long computeRaisedWatts(EventTable events, EventRecord revised, long nowMillis) {
         Optional<EventRecord> current =
-                events.findEvent(revised.getEventId()).filter(event -> !isWidened(event, revised, events.isVersion5()));
+                events.findEvent(revised.getEventId()).filter(event -> !isWidened(event, revised));
         List<EventRecord> concurrent = Stream.concat(
                         Stream.of(revised),
                         events.listUnsealedEvents().stream()
@@ -44,19 +43,15 @@ final class ConcurrentTargets {
     }
 
     /** Returns whether the amend can reach further homes or times, or act more strongly. It then counts as a new event. */
-    private static boolean isWidened(EventRecord current, EventRecord revised, boolean isVersion5) {
-        boolean isInScope = isVersion5
-                ? revised.getScope().equals(current.getScope())
-                        && revised.getNamedRegionsList().equals(current.getNamedRegionsList())
-                : EventScopes.isWithin(revised.getScope(), current.getScope())
-                        && EventScopes.isSubset(revised.getNamedRegionsList(), current.getNamedRegionsList());
+    private static boolean isWidened(EventRecord current, EventRecord revised) {
         return getBeginMillis(revised) < getBeginMillis(current)
                 || revised.getEndMillis() > current.getEndMillis()
                 || EventTable.computeScheduledHardEndMillis(revised) > EventTable.computeScheduledHardEndMillis(current)
                 || revised.getPrecoolMillis() > current.getPrecoolMillis()
                 || revised.getCommandLimitPercent() > current.getCommandLimitPercent()
                 || !revised.getActions().equals(current.getActions())
-                || !isInScope;
+                || !revised.getScope().equals(current.getScope())
+                || !revised.getNamedRegionsList().equals(current.getNamedRegionsList());
     }
 
     private static long getWatts(EventRecord event, long timeMillis) {

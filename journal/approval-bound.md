@@ -1,0 +1,33 @@
+# What the approval threshold bounds
+
+## Problem
+
+The [threshold](second-approver.md) summed the step in force of each event's newest revision. Devices are held by more than that, and an independent test curtailed 2.7 times the threshold without an alert.
+
+## Invariant
+
+Whatever one dispatcher sends, and whichever regions are cut off, the targets for which devices are commanded never sum to more than the threshold without an approval or an override. Cancels and reductions never wait.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add the restore window of each gap, as `StepSelector` computes it | It repairs the reported case only. A last step of 1 ms still hides the step before it |
+| The exact schedule, with every amend checked against it | An earlier end during a high step moves that step's load into the restore window, where a lower step was counted. Either that reduction waits, or it is a bypass |
+| **A bound that no reduction can exceed** | Taken. `CurtailedLoad` counts each step for 12 more minutes, the longest ramp of a cancel, and then for the restore window, up to the hard end |
+
+A region counts with the highest revision that it may follow. An amend can rewrite past steps, so each delivery stores the targets that it replaces in the share. The earlier rule stays only to replay entries of format version 5.
+
+## Cost
+
+The bound is above the true load. An event that fills another's gap, or that follows a decrease within 12 minutes and the restore window, can now be held.
+
+## Limits
+
+- It bounds targets, not measured power. The controller's overshoot is not counted.
+- A narrower scope moves shares between regions, and never waits while the center has contact with all of them. A region that is cut off in the seconds before the center notices keeps its old share beside the new ones. Later requests count both.
+- The rebalancer's moves between regions are not counted while they are pending.
+
+## Evidence
+
+`ApprovalThresholdPropertyTest` counts the commands of real cells. With the earlier rule 41 of its 200 seeds fail. With this one 3,000 seeds pass.
