@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The values of whole intervals of the grid that a file has for one series, until they are encoded. Consecutive values of one kind form a run. */
 final class HeldSeries {
+    /** The revision of a missing value that withdraws no stored one. */
+    static final long NO_REVISION = -1;
+
     private static final int RUN_BYTES = 56;
 
     final int seriesCode;

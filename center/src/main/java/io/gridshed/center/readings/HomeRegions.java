@@ -1,11 +1,14 @@
 package io.gridshed.center.readings;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.HomeHistory;
 import io.gridshed.core.device.OwnershipPeriods;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,20 @@ record HomeRegions(DeviceDirectory directory, HomeHistory history, List<String> 
      * @param ownedTimes by region, when it owned a device that was in the home
      */
     record Owners(List<String> regions, Map<String, RangeSet<Long>> ownedTimes) {
+        /** Returns the region whose results use the reading at {@code timeMillis}: the home's owner then, or else its next one. */
+        String findSettlingRegion(long timeMillis) {
+            return regions.size() == 1 || ownedTimes.isEmpty()
+                    ? regions.getFirst()
+                    : Collections.min(
+                            regions, Comparator.comparingLong(region -> findNextOwnedMillis(region, timeMillis)));
+        }
+
+        private long findNextOwnedMillis(String region, long timeMillis) {
+            RangeSet<Long> times =
+                    ownedTimes.getOrDefault(region, ImmutableRangeSet.of()).subRangeSet(Range.atLeast(timeMillis));
+            return times.isEmpty() ? Long.MAX_VALUE : times.span().lowerEndpoint();
+        }
+
         /** Returns whether several regions own a device of the home at some time from {@code startMillis} to {@code endMillis}, exclusive. */
         boolean isShared(long startMillis, long endMillis) {
             return ownedTimes.size() > 1

@@ -69,14 +69,14 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
             throw ProblemType.NOT_FOUND.createException(
                     "home_id='%s' has no premises meter".formatted(InvalidInputException.truncateValue(homeId)));
         }
+        HomeRegions.Owners owners = new HomeRegions(
+                        state.getDirectory(),
+                        state.getHomeHistory(),
+                        context.config().getRegionNames())
+                .findOwners(homeId);
         List<String> regions = request.findQueryParameter("region")
                 .map(region -> List.of(context.config().getRegion(region).name()))
-                .orElseGet(() -> new HomeRegions(
-                                state.getDirectory(),
-                                state.getHomeHistory(),
-                                context.config().getRegionNames())
-                        .findOwners(homeId)
-                        .regions());
+                .orElseGet(owners::regions);
         var query = HomeSeriesRequest.newBuilder()
                 .setHomeId(homeId)
                 .setStartMillis(start.toEpochMilli())
@@ -88,7 +88,7 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
                 query.getReadingsIndex() == 0 || regions.size() == 1,
                 "readings_index needs a region, one of " + regions);
         Map<String, Long> indexByRegion = new TreeMap<>();
-        // Of the regions that have an interval, the first counts.
+        // Of the regions that have an interval, the settling one counts, or else the first.
         Set<HomeSeries.HomeReading> readings = new TreeSet<>(Comparator.comparing(HomeSeries.HomeReading::intervalStart)
                 .thenComparing(HomeSeries.HomeReading::meterId));
         for (String region : regions) {
@@ -97,7 +97,13 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
             reply.getRowsList().stream()
                     .filter(row -> row.getStartMillis() >= query.getStartMillis())
                     .map(HomeSeriesRoute::convertRow)
-                    .forEach(readings::add);
+                    .forEach(reading -> {
+                        if (region.equals(owners.findSettlingRegion(
+                                reading.intervalStart().toEpochMilli()))) {
+                            readings.remove(reading);
+                        }
+                        readings.add(reading);
+                    });
         }
         long importWh =
                 readings.stream().mapToLong(HomeSeries.HomeReading::importWh).sum();

@@ -35,8 +35,10 @@ final class MeterEncoder {
     private final HomeRegions homeRegions;
     private final ReadingChunk.Builder chunk;
 
-    /** @param regions those that store the readings */
-    record RoutedMeter(MeterReadings readings, List<String> regions) {}
+    record RoutedMeter(MeterReadings readings, String region) {}
+
+    /** @param settlingRegion counts the chunk's readings for the report */
+    private record EncodedChunk(SeriesChunk chunk, String settlingRegion) {}
 
     MeterEncoder(String fileName, ReadingGrid grid, MeterRegistry registry, HomeRegions homeRegions) {
         this.fileName = fileName;
@@ -50,25 +52,30 @@ final class MeterEncoder {
         var encoder = new KeyEncoder(key);
         heldSeries.forEach(encoder::encodeSeries);
         encoder.addConcurrentMeters();
-        for (MeterReadings.Builder meter : encoder.meters.values()) {
-            routedMeters.add(new RoutedMeter(
-                    meter.build(),
-                    meter.getHomes().getPeriodsList().stream()
-                            .flatMap(period -> encoder.getOwners(period).regions().stream())
-                            .distinct()
-                            .toList()));
-        }
+        encoder.chunksByMeterId.forEach((meterId, chunks) -> {
+            MeterRecord record = encoder.getRecord(meterId);
+            record.getPeriodsList().stream()
+                    .flatMap(period -> encoder.getOwners(period).regions().stream())
+                    .distinct()
+                    .forEach(region -> {
+                        MeterReadings.Builder meter = PremisesBatches.createMeter(meterId, record);
+                        chunks.forEach(encoded -> meter.addChunks(
+                                encoded.chunk().toBuilder().setIsCopy(!region.equals(encoded.settlingRegion()))));
+                        routedMeters.add(new RoutedMeter(meter.build(), region));
+                    });
+        });
     }
 
     /** Encodes the readings of one key. Each belongs to the only meter that the key has at its start. */
     private final class KeyEncoder implements HeldSeries.ReadingConsumer {
-        final Map<String, MeterReadings.Builder> meters = new LinkedHashMap<>();
+        final Map<String, List<EncodedChunk>> chunksByMeterId = new LinkedHashMap<>();
         private final MeterKey key;
         private final Map<String, MeterRecord> records = new HashMap<>();
 
         private final List<MeterPeriod> periods;
         private final SeriesChunk.Builder header = SeriesChunk.newBuilder();
         private String chunkMeterId = "";
+        private String chunkRegion = "";
         private HomeRegions.@Nullable Owners lastOwners;
         private String lastHomeId = "";
         private boolean hasProblem;
@@ -101,12 +108,19 @@ final class MeterEncoder {
             }
             String meterId = period.getMeterId();
             int intervalCount = seconds / grid.getIntervalSeconds();
-            if (!meterId.equals(chunkMeterId) || chunk.getReadingCount() + intervalCount > MAX_CHUNK_VALUE_COUNT) {
+            String region = getOwners(period).findSettlingRegion(startSeconds * 1000);
+            if (!meterId.equals(chunkMeterId)
+                    || !region.equals(chunkRegion)
+                    || chunk.getReadingCount() + intervalCount > MAX_CHUNK_VALUE_COUNT) {
                 finishChunk();
                 chunkMeterId = meterId;
+                chunkRegion = region;
             }
             long firstInterval = startSeconds / grid.getIntervalSeconds();
             int status = ValueStatus.createStatus(quality, firstInterval, intervalCount);
+            if (quality == ValueStatus.MISSING && revision != HeldSeries.NO_REVISION) {
+                status = ValueStatus.markWithdrawal(status);
+            }
             if (getOwners(period).isShared(startSeconds * 1000, (startSeconds + seconds) * 1000)) {
                 status = ValueStatus.markShared(status);
             }
@@ -114,7 +128,8 @@ final class MeterEncoder {
             for (int offset = 0; offset < intervalCount; offset++) {
                 int part = remainder / (intervalCount - offset);
                 remainder -= part;
-                while (!chunk.tryAdd(grid.getStartMillis(firstInterval + offset), part, 0, revision, status)) {
+                while (!chunk.tryAdd(
+                        grid.getStartMillis(firstInterval + offset), part, 0, Math.max(0, revision), status)) {
                     finishChunk();
                 }
                 if (chunk.getReadingCount() == 1) {
@@ -125,11 +140,10 @@ final class MeterEncoder {
 
         /** A region must know a home's other meters too, or it takes those that it has readings of for the whole home. */
         void addConcurrentMeters() {
-            List.copyOf(meters.keySet()).stream()
+            List.copyOf(chunksByMeterId.keySet()).stream()
                     .flatMap(meterId -> getRecord(meterId).getPeriodsList().stream())
                     .flatMap(period -> registry.listConcurrentMeterIds(period).stream())
-                    .forEach(meterId ->
-                            meters.computeIfAbsent(meterId, id -> PremisesBatches.createMeter(id, getRecord(id))));
+                    .forEach(meterId -> chunksByMeterId.putIfAbsent(meterId, List.of()));
         }
 
         private List<MeterPeriod> listPeriods(String id) {
@@ -186,9 +200,10 @@ final class MeterEncoder {
 
         private void finishChunk() {
             if (chunk.getReadingCount() > 0) {
-                meters.computeIfAbsent(chunkMeterId, id -> PremisesBatches.createMeter(id, getRecord(id)))
-                        .addChunks(header.setChunk(
-                                UnsafeByteOperations.unsafeWrap(chunk.build().getEncoded())));
+                header.setChunk(UnsafeByteOperations.unsafeWrap(chunk.build().getEncoded()));
+                chunksByMeterId
+                        .computeIfAbsent(chunkMeterId, _ -> new ArrayList<>())
+                        .add(new EncodedChunk(header.build(), chunkRegion));
             }
         }
     }

@@ -69,7 +69,6 @@ final class PremisesBatches implements Closeable {
                         .addAllPeriods(MeterRegistry.reduceToHomes(record.getPeriodsList())));
     }
 
-    /** The first of {@code regions} counts the readings for the report. */
     void addMeter(MeterReadings meter, List<String> regions) throws IOException {
         for (String region : regions) {
             RegionFile file = files.computeIfAbsent(
@@ -77,14 +76,9 @@ final class PremisesBatches implements Closeable {
             for (List<SeriesChunk> chunks : meter.getChunksCount() == 0
                     ? List.of(meter.getChunksList())
                     : Lists.partition(meter.getChunksList(), CHUNKS_PER_STEP)) {
-                boolean isCopy = !region.equals(regions.getFirst());
-                MeterReadings part = chunks.size() == meter.getChunksCount() && !isCopy
+                MeterReadings part = chunks.size() == meter.getChunksCount()
                         ? meter
-                        : meter.toBuilder()
-                                .clearChunks()
-                                .addAllChunks(chunks)
-                                .setIsCopy(isCopy)
-                                .build();
+                        : meter.toBuilder().clearChunks().addAllChunks(chunks).build();
                 file.meters.merge(
                         meter.getMeterId(),
                         part,

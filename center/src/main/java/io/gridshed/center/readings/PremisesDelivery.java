@@ -20,9 +20,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -140,6 +144,18 @@ public final class PremisesDelivery {
     PremisesBatchReply getTotals() {
         return repliesByRegion.values().stream()
                 .reduce(PremisesBatchReply.getDefaultInstance(), PremisesDelivery::addReplies);
+    }
+
+    /** Returns each problem once, with the regions that have it. */
+    List<String> listProblems() {
+        Map<String, Set<String>> regionsByProblem = new LinkedHashMap<>();
+        repliesByRegion.forEach((region, reply) -> reply.getProblemsList()
+                .forEach(problem -> regionsByProblem
+                        .computeIfAbsent(problem, _ -> new TreeSet<>())
+                        .add(region)));
+        return regionsByProblem.entrySet().stream()
+                .map(entry -> entry.getKey() + " in region " + String.join(" and ", entry.getValue()))
+                .toList();
     }
 
     long getStoredCount() {

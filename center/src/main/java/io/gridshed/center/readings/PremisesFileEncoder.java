@@ -47,6 +47,8 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     private final HomeRegions homeRegions;
     private final PremisesBatches batches;
     private final ShortValueFile shortValues;
+    private final SkippedRows skippedRows;
+    private final boolean isCorrection;
     private final ExecutorService writingThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("premises-writer").factory());
     private final ExecutorService encodingThreads = Executors.newFixedThreadPool(
@@ -64,7 +66,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
 
     private long selectedRevision;
     private long heldBytes;
-    private long skippedCount;
+    private boolean hasWithdrawal;
 
     PremisesFileEncoder(
             String fileName,
@@ -72,7 +74,10 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
             MeterRegistry registry,
             HomeRegions homeRegions,
             PremisesBatches batches,
-            ShortValueFile shortValues) {
+            ShortValueFile shortValues,
+            boolean isCorrection) {
+        this.isCorrection = isCorrection;
+        skippedRows = new SkippedRows(fileName);
         this.shortValues = shortValues;
         this.fileName = fileName;
         this.grid = grid;
@@ -95,6 +100,10 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
 
     @Override
     public void addValue(long lineNumber, long startSeconds, int seconds, double wattHours, int quality) {
+        if (seconds >= SkippedRows.MIN_DAILY_SECONDS) {
+            skippedRows.addDailyValue(selectedKey, lineNumber, seconds);
+            return;
+        }
         int gridSeconds = grid.getIntervalSeconds();
         int maxSeconds = PremisesGrid.getMaxIntervalCount(grid) * gridSeconds;
         if (seconds < 1
@@ -122,15 +131,20 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
         boolean isExport = selectedCode % Channel.COUNT == Channel.EXPORT.getSeriesCode(0);
         // Rounding to mWh first keeps the binary error of a product from deciding a tie.
         long milliwattHours = Math.round(1000 * (isExport ? Math.abs(value) : value));
+        // A correction need not repeat the values that it leaves as they are, and a wide row cannot omit their cells.
+        long revision = isCorrection && quality == ValueStatus.MISSING && Double.isNaN(wattHours)
+                ? HeldSeries.NO_REVISION
+                : selectedRevision;
+        hasWithdrawal |= quality == ValueStatus.MISSING && revision >= (isCorrection ? 0 : 1);
         if (seconds >= gridSeconds) {
-            holdValue(lineNumber, startSeconds, seconds, milliwattHours, quality);
+            holdValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision);
             return;
         }
         try {
             shortValues.addValue(
                     selectedKey,
                     selectedCode,
-                    new ShortValue(lineNumber, startSeconds, seconds, milliwattHours, quality, selectedRevision));
+                    new ShortValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -138,7 +152,12 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
 
     @Override
     public void skipRow() {
-        skippedCount++;
+        skippedRows.countRow();
+    }
+
+    @Override
+    public void skipRecord(String description) {
+        skippedRows.addRow(() -> description);
     }
 
     @Override
@@ -160,13 +179,19 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                                 sum.startSeconds(),
                                 sum.seconds(),
                                 sum.milliwattHours(),
-                                sum.quality());
+                                sum.quality(),
+                                sum.revision());
                     }));
         }
         fileTotals.addTotals(encodeGroup(takeHeldSeries()));
-        if (countReadings() == 0) {
+        skippedRows.reportDailyMeters(fileTotals);
+        if (countReadings() == 0 && !hasWithdrawal) {
             throw new InvalidInputException(fileName
-                    + ": the file has no reading of active electric energy, apart from missing and skipped ones");
+                    + ": the file has no reading of active electric energy, apart from missing and skipped ones"
+                    + skippedRows.listDescriptions().stream()
+                            .findFirst()
+                            .map(". "::concat)
+                            .orElse(""));
         }
     }
 
@@ -188,20 +213,21 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 fileTotals.unownedCount,
                 Stream.concat(
                                 fileTotals.problems.stream(),
-                                totals.getProblemsList().stream().map((fileName + ", ")::concat))
+                                delivery.listProblems().stream().map((fileName + ", ")::concat))
                         .limit(ReadingFileReport.MAX_PROBLEM_COUNT)
                         .toList(),
                 delivery.getReadingCounts(),
                 fileTotals.countByQuality[ValueStatus.ESTIMATED],
                 fileTotals.countByQuality[ValueStatus.MISSING],
-                skippedCount,
+                skippedRows.getRowCount(),
                 ignoredColumns,
                 new ReadingFileReport.PremisesTotals(
                         totals.getRevisedCount(),
                         fileTotals.rejectedCount + totals.getRejectedCount(),
                         fileTotals.wattHoursByChannel[Channel.IMPORT.getSeriesCode(0)],
                         fileTotals.wattHoursByChannel[Channel.EXPORT.getSeriesCode(0)],
-                        fileTotals.wattHoursByChannel[Channel.NET.getSeriesCode(0)]));
+                        fileTotals.wattHoursByChannel[Channel.NET.getSeriesCode(0)],
+                        skippedRows.listDescriptions()));
     }
 
     @Override
@@ -218,12 +244,12 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 + fileTotals.conflictCount;
     }
 
-    private void holdValue(long lineNumber, long startSeconds, int seconds, long milliwattHours, int quality) {
+    private void holdValue(
+            long lineNumber, long startSeconds, int seconds, long milliwattHours, int quality, long revision) {
         if (selectedSeries == null) {
             selectedSeries = getHeldSeries();
         }
-        heldBytes +=
-                selectedSeries.addValue(lineNumber, startSeconds, seconds, milliwattHours, quality, selectedRevision);
+        heldBytes += selectedSeries.addValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision);
     }
 
     private HeldSeries getHeldSeries() {
@@ -233,6 +259,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 return series;
             }
         }
+        skippedRows.recordIntervalMeter(selectedKey);
         meterSeries.add(new HeldSeries(selectedCode));
         heldBytes += METER_OVERHEAD_BYTES + selectedKey.id().length();
         return meterSeries.getLast();
@@ -264,7 +291,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
             totals.addTotals(encoder.totals);
             try {
                 for (MeterEncoder.RoutedMeter meter : encoder.routedMeters) {
-                    batches.addMeter(meter.readings(), meter.regions());
+                    batches.addMeter(meter.readings(), List.of(meter.region()));
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -43,7 +43,8 @@ record PremisesImporter(NodeContext context, Supplier<CenterState> currentState,
                             state.getHomeHistory(),
                             context.config().getRegionNames()),
                     batches,
-                    shortValues);
+                    shortValues,
+                    /* isCorrection= */ reason != null);
             List<String> ignoredColumns = format.readValues(
                     new ReadingFormat.Source(
                             upload.openBody(), options.fileName(), options.mapping(), options.expectedRowCount()),

@@ -33,7 +33,9 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
     }
 
     private void countOverlap(ShortValue kept, ShortValue other) {
-        if (BY_RANK.compare(kept, other) > 0
+        if (other.quality() == ValueStatus.MISSING) {
+            totals.countByQuality[ValueStatus.MISSING]++;
+        } else if (BY_RANK.compare(kept, other) > 0
                 || (kept.seconds() == other.seconds() && kept.milliwattHours() == other.milliwattHours())) {
             totals.repeatedCount++;
         } else {
@@ -86,7 +88,7 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
                 .filter(part -> part.quality() == ValueStatus.MISSING)
                 .mapToLong(ShortValue::revision)
                 .max()
-                .orElse(0);
+                .orElse(HeldSeries.NO_REVISION);
         return new ShortValue(lineNumber, startSeconds, gridSeconds, 0, ValueStatus.MISSING, revision);
     }
 

@@ -43,6 +43,8 @@ public record ForecastService(
                         /* dryRun= */ true,
                         file.rowCount(),
                         file.expiredCount(),
+                        file.emptyCount(),
+                        file.emptyLines(),
                         List.of(),
                         reader.getIgnoredColumns());
             }
@@ -59,6 +61,8 @@ public record ForecastService(
                     /* dryRun= */ false,
                     file.rowCount(),
                     file.expiredCount(),
+                    file.emptyCount(),
+                    file.emptyLines(),
                     response.pendingRegions(),
                     reader.getIgnoredColumns());
         }

@@ -1,12 +1,19 @@
 package io.gridshed.center.service;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.hash.Hashing;
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.Timestamps;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.readings.MeterImportReport;
@@ -17,11 +24,13 @@ import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.premises.proto.MeterBatch;
 import io.gridshed.core.premises.proto.MeterPeriod;
 import io.gridshed.core.premises.proto.MeterRecord;
+import io.gridshed.core.premises.proto.MeterRevision;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,24 +58,40 @@ final class MeterFileParser {
     private final Column start;
     private final Column end;
     private final MeterBatch.Builder batch = MeterBatch.newBuilder();
-    /** From the hash of a meter and start to that of the whole period. */
-    private final Long2IntOpenHashMap periodHashes = new Long2IntOpenHashMap();
+    private final MeterFileIndex index = new MeterFileIndex();
+    private final MeterRevisionPlanner planner;
+    private final MeterFileFindings findings;
+    /** The changed rows of registered meters and homes, whose effect depends on later rows. */
+    private final ListMultimap<String, Row> heldRowsByMeterId = LinkedListMultimap.create();
+
+    /** The refusal of a new meter without a start, by the hash of the file that registered its home's other meter. */
+    private final Map<Long, InvalidInputException> refusalsByFileHash = new LinkedHashMap<>();
 
     private final Long2IntOpenHashMap rowCountByIdHash = new Long2IntOpenHashMap();
     private final Map<String, Long> lineNumberByUnknownHome = new LinkedHashMap<>();
     private final Set<String> changedMeterIds = new LinkedHashSet<>();
+    private int batchRowCount;
     private long rowCount;
     private long newCount;
     private long updatedCount;
 
+    private record Row(MeterPeriod period, long lineNumber) {}
+
     /** @param defaultZone of dates, unless the mapping has one */
-    MeterFileParser(CsvReader reader, MeterRegistry registry, DeviceDirectory directory, @Nullable ZoneId defaultZone) {
+    MeterFileParser(
+            CsvReader reader,
+            MeterRegistry registry,
+            DeviceDirectory directory,
+            @Nullable ZoneId defaultZone,
+            long nowMillis) {
         this.reader = reader;
         this.registry = registry;
         this.directory = directory;
         zone = reader.getMapping().timeZone() == null
                 ? defaultZone
                 : reader.getMapping().timeZone();
+        planner = new MeterRevisionPlanner(index, requireNonNullElse(zone, ZoneOffset.UTC));
+        findings = new MeterFileFindings(reader, planner, nowMillis);
         meter = reader.getColumn("meter_id");
         home = reader.getColumn("home_id");
         account = reader.getColumn("account_id");
@@ -82,16 +107,33 @@ final class MeterFileParser {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
             parseRow();
-            if (batch.getPeriodsCount() == MAX_BATCH_ROW_COUNT) {
-                writeBatch(output);
-            }
+            writeFullBatch(output);
         }
         if (rowCount == 0) {
             throw reader.createError("no meter follows the header");
         }
-        if (batch.getPeriodsCount() > 0) {
-            writeBatch(output);
+        for (List<Row> rows : Multimaps.asMap(heldRowsByMeterId).values()) {
+            addRevision(rows);
+            writeFullBatch(output);
         }
+        writeBatch(output);
+    }
+
+    /** Throws if a new meter without a start joins a meter of another file. The repetition of an interrupted import may do that. */
+    void checkUndatedMeters(long fileHash) {
+        refusalsByFileHash.forEach((otherHash, refusal) -> {
+            if (otherHash != fileHash) {
+                throw refusal;
+            }
+        });
+    }
+
+    /** Counts the unchanged rows of a revised meter too. */
+    static int countRows(MeterBatch batch) {
+        return batch.getPeriodsCount()
+                + batch.getRevisionsList().stream()
+                        .mapToInt(MeterRevision::getPeriodsCount)
+                        .sum();
     }
 
     /** Returns the meters of the file whose home may differ from the one that a region has stored, or has another meter. */
@@ -102,13 +144,14 @@ final class MeterFileParser {
     MeterImportReport createReport(@Nullable Outcome outcome, @Nullable String detail, long committedCount) {
         return new MeterImportReport(
                 outcome,
-                detail,
+                Strings.emptyToNull(Joiner.on(' ').skipNulls().join(detail, findings.describeBackdatedRows())),
                 rowCount,
                 newCount,
                 updatedCount,
                 rowCount - newCount - updatedCount,
-                committedCount,
-                reader.getIgnoredColumns());
+                Math.min(committedCount, newCount + updatedCount),
+                reader.getIgnoredColumns(),
+                findings.listProblems());
     }
 
     private void parseRow() {
@@ -118,49 +161,121 @@ final class MeterFileParser {
                 .setAccountId(account.isEmpty() ? "" : readId(account))
                 .setEndMillis(end.isEmpty() ? Long.MAX_VALUE : readTimeMillis(end));
         MeterRecord stored = registry.getMeter(row.getMeterId());
-        MeterPeriod period = row.setStartMillis(
-                        start.isEmpty() ? findStoredStartMillis(row, stored) : readTimeMillis(start))
-                .build();
+        List<MeterPeriod> homePeriods = registry.listHomePeriods(row.getHomeId());
+        checkStoredSpellings(
+                row, Iterables.concat(stored.getPeriodsList(), homePeriods), stored.getPeriodsCount() == 0);
+        if (start.isEmpty()) {
+            completeUndatedRow(row, stored, homePeriods);
+        } else {
+            row.setStartMillis(readTimeMillis(start));
+        }
+        MeterPeriod period = row.build();
         if (period.getEndMillis() <= period.getStartMillis()) {
             throw end.createError("is not after the start of the period");
         }
-        long key = computeHash(period.getStartMillis() + " " + period.getMeterId());
-        if (periodHashes.containsKey(key)) {
-            if (periodHashes.get(key) != period.hashCode()) {
+        if (index.hasStart(period)) {
+            if (!index.hasPeriod(period)) {
                 throw meter.createError(
                         "has another home, account or end in an earlier row with the same start; give each period its own start");
             }
             return;
         }
-        periodHashes.put(key, period.hashCode());
+        index.addPeriod(period);
         for (Column column : List.of(meter, home)) {
-            if (rowCountByIdHash.addTo(computeHash(column.getName() + column.getText()), 1) == MAX_PERIOD_COUNT) {
+            if (rowCountByIdHash.addTo(MeterFileIndex.computeHash(column.getName() + column.getText()), 1)
+                    == MAX_PERIOD_COUNT) {
                 throw column.createError("is in more than " + MAX_PERIOD_COUNT + " rows");
             }
         }
-        boolean isChanged =
-                !MeterRegistry.addPeriod(stored.getPeriodsList(), period).equals(stored.getPeriodsList());
-        boolean isNew = stored.getPeriodsCount() == 0;
         if (stored.getHomeVersion() > 0
-                || (isChanged && !isNew)
                 || !registry.listConcurrentMeterIds(period).isEmpty()) {
             changedMeterIds.add(period.getMeterId());
         }
-        if (isChanged) {
-            newCount += isNew ? 1 : 0;
-            updatedCount += isNew ? 0 : 1;
-            batch.addPeriods(period);
+        boolean isChanged =
+                !MeterRegistry.addPeriod(stored.getPeriodsList(), period).equals(stored.getPeriodsList());
+        // A stated end that a stored period cuts short may correct that period.
+        if (isChanged
+                || (period.getEndMillis() < Long.MAX_VALUE
+                        && !stored.getPeriodsList().contains(period))) {
+            if (stored.getPeriodsCount() == 0 && homePeriods.isEmpty()) {
+                newCount++;
+                batch.addPeriods(period);
+                batchRowCount++;
+            } else {
+                heldRowsByMeterId.put(period.getMeterId(), new Row(period, reader.getLineNumber()));
+            }
             if (!reader.getMapping().getIdentifierRule("home_id").isExact(period.getHomeId())
                     && directory.findHomeDevices(List.of(period.getHomeId())).isEmpty()) {
                 lineNumberByUnknownHome.putIfAbsent(period.getHomeId(), reader.getLineNumber());
             }
         }
+        findings.checkExchangeInFile(period, reader.getLineNumber(), homePeriods);
     }
 
-    /** A row without a start must not give the past of a meter to its new occupant. */
-    private long findStoredStartMillis(MeterPeriod.Builder row, MeterRecord stored) {
+    private void addRevision(List<Row> rows) {
+        String meterId = rows.getFirst().period().getMeterId();
+        List<MeterPeriod> before = registry.getMeter(meterId).getPeriodsList();
+        MeterRevision revision = planner.planRevision(before, Lists.transform(rows, Row::period));
+        List<MeterPeriod> after = MeterRegistry.revisePeriods(before, revision);
+        if (after.equals(before)) {
+            return;
+        }
+        batch.addRevisions(revision);
+        batchRowCount += revision.getPeriodsCount();
+        if (!before.isEmpty()) {
+            changedMeterIds.add(meterId);
+        }
+        for (Row row : rows) {
+            MeterPeriod effective = after.stream()
+                    .filter(period -> period.getStartMillis() == row.period().getStartMillis())
+                    .findFirst()
+                    .orElseThrow();
+            if (!before.contains(effective)) {
+                newCount += before.isEmpty() ? 1 : 0;
+                updatedCount += before.isEmpty() ? 0 : 1;
+                findings.checkRow(
+                        effective, row.lineNumber(), before, after, registry.listHomePeriods(effective.getHomeId()));
+            }
+        }
+    }
+
+    /** Throws if an identifier of {@code row} is another spelling of one that its meter or its home has. */
+    private void checkStoredSpellings(MeterPeriod.Builder row, Iterable<MeterPeriod> periods, boolean isNewMeter) {
+        checkStoredSpelling(account, row.getAccountId(), Iterables.transform(periods, MeterPeriod::getAccountId));
+        checkStoredSpelling(home, row.getHomeId(), Iterables.transform(periods, MeterPeriod::getHomeId));
+        if (isNewMeter) {
+            checkStoredSpelling(meter, row.getMeterId(), Iterables.transform(periods, MeterPeriod::getMeterId));
+        }
+    }
+
+    private void checkStoredSpelling(Column column, String id, Iterable<String> storedIds) {
+        if (id.isEmpty()
+                || Iterables.contains(storedIds, id)
+                || reader.getMapping().getIdentifierRule(column.getMeaning()).isExact(id)) {
+            return;
+        }
+        for (String storedId : storedIds) {
+            if (!storedId.isEmpty() && Spellings.computeFoldedHash(storedId) == Spellings.computeFoldedHash(id)) {
+                throw column.createError(
+                        "may be the registered '%s'. Correct it, or pass --mapping with {identifiers: {%s: {exact: true, exact_numbers: true}}}"
+                                .formatted(storedId, column.getMeaning()));
+            }
+        }
+    }
+
+    /** A row without a start must not change the past of a meter or of a home. */
+    private void completeUndatedRow(MeterPeriod.Builder row, MeterRecord stored, List<MeterPeriod> homePeriods) {
         if (stored.getPeriodsCount() == 0) {
-            return 0;
+            for (MeterPeriod other : homePeriods) {
+                if (other.getStartMillis() < row.getEndMillis()) {
+                    refusalsByFileHash.computeIfAbsent(
+                            registry.getMeter(other.getMeterId()).getFirstFileHash(),
+                            _ -> meter.createError(
+                                    "is new, and its home has meter_id='%s' with account_id='%s'. Add a start column with the date of the installation, and end the period of a replaced meter"
+                                            .formatted(other.getMeterId(), other.getAccountId())));
+                }
+            }
+            return;
         }
         MeterPeriod last = stored.getPeriodsList().getLast();
         if (!last.getHomeId().equals(row.getHomeId()) || !last.getAccountId().equals(row.getAccountId())) {
@@ -171,7 +286,10 @@ final class MeterFileParser {
                                     last.getAccountId(),
                                     Instant.ofEpochMilli(last.getStartMillis())));
         }
-        return last.getStartMillis();
+        row.setStartMillis(last.getStartMillis());
+        if (!end.isPresent()) {
+            row.setEndMillis(last.getEndMillis());
+        }
     }
 
     private String readId(Column column) {
@@ -200,13 +318,22 @@ final class MeterFileParser {
         return time.isBefore(Instant.EPOCH) ? 0 : time.isAfter(Checks.MAX_TIME) ? Long.MAX_VALUE : time.toEpochMilli();
     }
 
+    private void writeFullBatch(OutputStream output) throws IOException {
+        if (batchRowCount >= MAX_BATCH_ROW_COUNT || lineNumberByUnknownHome.size() >= MAX_BATCH_ROW_COUNT) {
+            writeBatch(output);
+        }
+    }
+
     private void writeBatch(OutputStream output) throws IOException {
         List<String> homeIds = List.copyOf(lineNumberByUnknownHome.keySet());
         if (directory.listHomeSpellings(homeIds).size() > homeIds.size()) {
             lineNumberByUnknownHome.forEach(this::checkSpelling);
         }
         lineNumberByUnknownHome.clear();
-        batch.build().writeDelimitedTo(output);
+        if (batchRowCount > 0) {
+            batch.build().writeDelimitedTo(output);
+        }
+        batchRowCount = 0;
         batch.clear();
     }
 
@@ -218,9 +345,5 @@ final class MeterFileParser {
                     "home_id='%s' may be the enrolled home '%s'. Correct it, or pass --mapping with {identifiers: {home_id: {exact: true, exact_numbers: true}}}"
                             .formatted(homeId, spellings.getLast()));
         }
-    }
-
-    private static long computeHash(String text) {
-        return Hashing.farmHashFingerprint64().hashBytes(text.getBytes(UTF_8)).asLong();
     }
 }

@@ -104,8 +104,11 @@ public final class MeterService {
                     reader,
                     replica.readCurrentState(CenterState::getMeters),
                     replica.readState(CenterState::getDirectory),
-                    zones.size() == 1 ? zones.getFirst() : null);
+                    zones.size() == 1 ? zones.getFirst() : null,
+                    replica.getEpochMillis());
             parser.parseRows(context.openStagingStream(batches));
+            long fileHash = MeterFileIndex.computeHash(upload.computeFileHash());
+            parser.checkUndatedMeters(fileHash);
             if (upload.getOptions().isDryRun()) {
                 parser.createReport(Outcome.ACKNOWLEDGED, ImportLifecycle.DRY_RUN_DETAIL, 0)
                         .writeLine(output);
@@ -113,15 +116,15 @@ public final class MeterService {
             }
             replica.awaitArchived(ArchiveScope.NEW_WRITE);
             lifecycle.bindKey(Map.of("file_name", upload.getOptions().fileName()));
-            commitBatches(Channels.newInputStream(batches.position(0)), parser, lifecycle)
+            commitBatches(Channels.newInputStream(batches.position(0)), fileHash, parser, lifecycle)
                     .writeLine(output);
         } finally {
             importPermit.release();
         }
     }
 
-    private MeterImportReport commitBatches(InputStream batches, MeterFileParser parser, ImportLifecycle lifecycle)
-            throws IOException {
+    private MeterImportReport commitBatches(
+            InputStream batches, long fileHash, MeterFileParser parser, ImportLifecycle lifecycle) throws IOException {
         Deque<CompletableFuture<Integer>> inFlight = new ArrayDeque<>();
         long committedCount = 0;
         int committedBatchCount = 0;
@@ -129,9 +132,11 @@ public final class MeterService {
             MeterBatch batch = MeterBatch.parseDelimitedFrom(batches);
             while (batch != null || !inFlight.isEmpty()) {
                 if (batch != null && inFlight.size() < MAX_IN_FLIGHT_BATCH_COUNT) {
-                    int rowCount = batch.getPeriodsCount();
+                    int rowCount = MeterFileParser.countRows(batch);
                     inFlight.add(replica.appendEntryAsync(CenterEntry.newBuilder()
-                                    .setImportMeters(batch.toBuilder().setCompletionKey(lifecycle.getCompletionKey())))
+                                    .setImportMeters(batch.toBuilder()
+                                            .setFileHash(fileHash)
+                                            .setCompletionKey(lifecycle.getCompletionKey())))
                             .thenApply(_ -> rowCount));
                     batch = MeterBatch.parseDelimitedFrom(batches);
                     continue;

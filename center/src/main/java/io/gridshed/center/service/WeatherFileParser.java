@@ -9,9 +9,12 @@ import io.gridshed.core.region.TimeSeriesStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Reads a file of observed and forecast outdoor temperatures. Not thread-safe. */
@@ -25,8 +28,10 @@ final class WeatherFileParser {
     private static final double MIN_CELSIUS = -70;
     private static final double MAX_CELSIUS = 57;
 
-    /** @param expiredCount the rows that {@code weather} omits, because they are older than the retention */
-    record Result(WeatherImport weather, int rowCount, int expiredCount) {}
+    private static final int MAX_LISTED_LINE_COUNT = 20;
+
+    /** See {@link io.gridshed.client.operator.WeatherImportReport}. */
+    record Result(WeatherImport weather, int rowCount, int expiredCount, int emptyCount, List<Long> emptyLines) {}
 
     private final CsvReader reader;
     private final List<String> regions;
@@ -35,6 +40,11 @@ final class WeatherFileParser {
     private final Column celsius;
     private final Column fahrenheit;
     private final Map<String, Map<Long, Float>> temperaturesByRegion = new TreeMap<>();
+    /** The first occurrences of repeated local times that had an empty row, with their regions. */
+    private final Set<Map.Entry<String, Instant>> emptyOccurrences = new HashSet<>();
+
+    private final List<Long> emptyLines = new ArrayList<>();
+    private int emptyCount;
     private int rowCount;
     private int expiredCount;
 
@@ -63,7 +73,7 @@ final class WeatherFileParser {
                         .addAllTimeMillis(points.keySet())
                         .addAllValues(points.values())
                         .build()));
-        return new Result(weather.build(), rowCount, expiredCount);
+        return new Result(weather.build(), rowCount, expiredCount, emptyCount, emptyLines);
     }
 
     private void parseRow(Instant now) {
@@ -71,13 +81,23 @@ final class WeatherFileParser {
         if (!regions.contains(name)) {
             throw region.createError("is not one of " + regions);
         }
-        Map<Long, Float> points = temperaturesByRegion.computeIfAbsent(name, _ -> new TreeMap<>());
         List<Instant> occurrences = time.getOccurrences();
+        if ((celsius.isPresent() ? celsius : fahrenheit).isEmpty()) {
+            if (++emptyCount <= MAX_LISTED_LINE_COUNT) {
+                emptyLines.add(reader.getLineNumber());
+            }
+            if (occurrences.size() > 1) {
+                emptyOccurrences.add(Map.entry(name, occurrences.getFirst()));
+            }
+            return;
+        }
+        Map<Long, Float> points = temperaturesByRegion.computeIfAbsent(name, _ -> new TreeMap<>());
         if (occurrences.isEmpty()) {
             throw time.createError("is skipped by a clock change");
         }
         // The second row for a local time that a clock change repeats is its second occurrence.
         Instant instant = points.containsKey(occurrences.getFirst().toEpochMilli())
+                        || emptyOccurrences.contains(Map.entry(name, occurrences.getFirst()))
                 ? occurrences.getLast()
                 : occurrences.getFirst();
         if (instant.isAfter(now.plus(MAX_LEAD))) {

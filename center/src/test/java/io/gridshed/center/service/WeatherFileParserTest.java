@@ -35,13 +35,28 @@ class WeatherFileParserTest {
         assertThat(result.expiredCount()).isOne();
     }
 
+    @Test
+    void skipsAndListsEmptyTemperaturesAlsoInARepeatedHour() throws IOException {
+        WeatherFileParser.Result result = parseText("""
+                region,time,temperature_c
+                north,2026-11-01 01:00,
+                north,2026-11-01 01:00,5
+                north,2026-11-01 02:00,
+                """);
+
+        assertThat(result.weather().getTemperaturesByRegionOrThrow("north").getTimeMillisList())
+                .containsExactly(Instant.parse("2026-11-01T07:00:00Z").toEpochMilli());
+        assertThat(result.emptyCount()).isEqualTo(2);
+        assertThat(result.emptyLines()).containsExactly(2L, 4L);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             east,2026-11-02 13:00,20  | is not one of [north]
             north,2026-11-02 13:00,95 | temperature_f
             north,2026-11-02 12:00,21 | has another temperature
             north,2027-02-11 13:00,20 | days ahead
-            north,2026-11-02 13:00,   | temperature_c
+            north,2026-11-02 13:00,hot | temperature_c
             """)
     void namesTheLineOfADefect(String row, String expectedText) {
         assertThatThrownBy(() -> parseText("region,time,temperature_c\nnorth,2026-11-02 12:00,20\n" + row + "\n"))

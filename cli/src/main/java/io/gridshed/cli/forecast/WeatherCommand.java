@@ -38,6 +38,8 @@ public final class WeatherCommand {
                             .addField("Detail", report.detail())
                             .addField("Temperatures", report.rowCount())
                             .addField("SKIPPED as too old", report.expiredCount() == 0 ? null : report.expiredCount())
+                            .addField("SKIPPED as empty", report.emptyCount() == 0 ? null : report.emptyCount())
+                            .addField("First empty lines", report.emptyLines())
                             .addField("Ignored columns", report.ignoredColumns())
                             .addField("PENDING in", report.pendingRegions())
                             .printTable(out));

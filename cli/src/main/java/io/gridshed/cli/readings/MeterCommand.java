@@ -47,8 +47,12 @@ public final class MeterCommand {
                         .addField("Ignored columns", report.ignoredColumns())
                         .addField("Detail", report.detail())
                         .printTable(out);
+                report.problems().forEach(out::println);
             });
-            return report.outcome() == Outcome.ACKNOWLEDGED ? ExitStatus.SUCCESS : ExitStatus.PENDING;
+            if (report.outcome() != Outcome.ACKNOWLEDGED) {
+                return ExitStatus.PENDING;
+            }
+            return report.problems().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
         }
     }
 

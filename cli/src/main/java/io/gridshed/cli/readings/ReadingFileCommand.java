@@ -71,6 +71,9 @@ abstract class ReadingFileCommand extends UploadCommand {
                 .addField("Skipped rows", report.skippedCount() == 0 ? null : report.skippedCount())
                 .addField("Ignored columns", report.ignoredColumns())
                 .printTable(out);
+        if (premises != null) {
+            premises.skippedRecords().forEach(description -> out.println("Skipped: " + description));
+        }
         report.problems().forEach(out::println);
         if (report.conflictCount() > 0) {
             out.println("The earlier value of a conflicting reading stays in effect; 'readings correct' replaces it."

@@ -152,7 +152,7 @@ record MeterFiles(ZoneId zone, LocalDate firstDay, int dayCount) {
                                         ",A,,,20260101000000,"))));
     }
 
-    private static String formatReadingType(int flowDirection) {
+    static String formatReadingType(int flowDirection) {
         return "<entry><link rel='self' href='ReadingType/%d'/><content><ReadingType><flowDirection>%<d</flowDirection><powerOfTenMultiplier>-1</powerOfTenMultiplier><uom>72</uom></ReadingType></content></entry>"
                 .formatted(flowDirection);
     }

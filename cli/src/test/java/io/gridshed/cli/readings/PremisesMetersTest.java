@@ -3,6 +3,7 @@ package io.gridshed.cli.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.InProcessCluster;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Premises meters through the CLI, on a real center and two regions. The property {@code premises.homeCount} scales the first test. */
@@ -152,10 +155,9 @@ class PremisesMetersTest {
     @Test
     void reportsReadingsThatCannotCountAndStoresNothingOfARefusedFile() throws IOException {
         registerMeters("p,partial,a,@-50000,@8");
-        InProcessCluster.Output refusal =
-                cluster.runCli("readings import", writeReadings("p,@1,900,1", "p,@2,86400,1"));
+        InProcessCluster.Output refusal = cluster.runCli("readings import", writeReadings("p,@1,900,1", "p,@2,7200,1"));
         assertThat(refusal.exitStatus()).isEqualTo(ExitStatus.INVALID_INPUT);
-        assertThat(refusal.err()).contains("line 3", "86400 s");
+        assertThat(refusal.err()).contains("line 3", "7200 s");
 
         InProcessCluster.Output report = cluster.runCli(
                 "readings import",
@@ -277,6 +279,208 @@ class PremisesMetersTest {
                 .containsExactly("old", "new");
         assertThat(cluster.runForJson("meter list --account old").findValuesAsText("end"))
                 .containsExactly("2026-07-01T05:00:00Z");
+    }
+
+    @Test
+    void withdrawsAValueByARevisionOrACorrectionAndKeepsEarlierIndexes() throws IOException {
+        cluster.runForJson(
+                "device import",
+                writeFile("device_id,region,device_type,rated_kw,home_id\nd4,north,battery,5,withdrawn\n"));
+        registerMeters("w,withdrawn,a");
+        cluster.runForJson(
+                "readings import",
+                writeReadings("w,@0,900,1,A,2", "w,@1,900,2,A,2", "w,@2,900,3,A,2", "w,@3,900,4,A,2"));
+        JsonNode index = cluster.runForJson("readings show --home withdrawn").at("/readings_index_by_region/north");
+
+        JsonNode report = cluster.runForJson("readings import", writeReadings("w,@0,900,1,invalid,3", "w,@1,900,,A,1"));
+        assertThat(report.at("/premises/revised_count").asInt()).isOne();
+        assertThat(listNetValues("withdrawn")).containsExactly(2, 3, 4);
+
+        cluster.runForJson("readings correct --reason spike", writeReadings("w,@1,900,,invalid", "w,@2,900,,A"));
+        cluster.runForJson("readings import", writeReadings("w,@0,900,1,A,2", "w,@1,900,2,A,9"));
+        assertThat(listNetValues("withdrawn")).containsExactly(3, 4);
+        assertThat(listNetValues("withdrawn --readings-index " + index)).containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    void reportsAReadingThatAnotherChannelOrLengthHides() throws IOException {
+        registerMeters("h,hidden,a");
+        String header = "meter_id,interval_start,interval_seconds,wh,direction,revision\n";
+        cluster.runForJson(
+                "readings import", writeFile(header + "h,@0,900,700,net,1\nh,@1,900,400,net,1\nh,@4,900,5,net,2\n"));
+
+        for (String row : List.of("h,@0,900,300,export,1", "h,@0,900,300,export,1", "h,@4,3600,40,net,1")) {
+            var output = cluster.runCli("readings import", writeFile(header + row + "\n"));
+            assertThat(output.exitStatus()).as(row).isEqualTo(ExitStatus.FAILURE);
+            assertThat(output.out()).contains("0 counted", "line 2");
+            assertThat(listNetValues("hidden")).containsExactly(700, 400, 5);
+        }
+        JsonNode report = cluster.runForJson(
+                "readings import", writeFile(header + "h,@1,900,700,import,1\nh,@1,900,300,export,1\n"));
+        assertThat(report.get("repeated_count").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void comparesAndShowsTheReadingsOfAMovedHomeInTheRegionThatSettlesThem() throws IOException {
+        cluster.runForJson(
+                "device import",
+                writeFile("device_id,region,device_type,rated_kw,home_id\nd3,north,battery,5,moved\n"));
+        registerMeters("v,moved,a");
+        cluster.runForJson("readings import", writeReadings("v,@0,900,1000"));
+        cluster.runForJson("device move d3 --to south");
+
+        var output = cluster.runCli("readings import", writeReadings("v,@0,900,400"));
+
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("0 counted", "1 conflicted", "in region north");
+        assertThat(listNetValues("moved")).containsExactly(1000);
+    }
+
+    @Test
+    void skipsAndListsDailyTotals() throws IOException {
+        registerMeters("daily,daily,a\nonly-daily,only-daily,a");
+
+        var output = cluster.runCli("readings import", writeReadings("daily,@0,86400,96", "daily,@0,900,1"));
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.SUCCESS);
+        assertThat(output.out()).contains("Skipped: ", "line 2", "86400 s");
+        assertThat(listNetValues("daily")).containsExactly(1);
+
+        output = cluster.runCli("readings import", writeReadings("daily,@0,900,1", "only-daily,@0,86400,96"));
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("line 3: the meter has only totals");
+    }
+
+    /** Files have random shares of the blocks, in random formats and orders. Each block has earlier revisions and duplicates. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void storesTheNewestRevisionOfShuffledSplitAndDuplicatedFiles(int seed) throws IOException {
+        var files = new RevisedMeterFiles(seed, start.minus(Duration.ofDays(4)));
+        registerMeters(files.listMeterIds().stream().map("%s,%<s,a"::formatted).collect(Collectors.joining("\n")));
+
+        for (RevisedMeterFiles.Upload upload : files.createUploads()) {
+            var output = cluster.runCli("readings import --json " + upload.options(), writeFile(upload.text()));
+            assertThat(output.exitStatus())
+                    .as("%s: %s%s", upload.options(), output.out(), output.err())
+                    .isZero();
+            JsonNode report = Mappers.JSON.readTree(output.out());
+            assertThat(Stream.of("counted_count", "repeated_count", "missing_count")
+                            .mapToInt(name -> report.get(name).asInt())
+                            .sum())
+                    .as("%s: %s", upload.options(), report)
+                    .isEqualTo(upload.readingCount());
+        }
+
+        for (String meterId : files.listMeterIds()) {
+            Map<Long, Integer> stored = new HashMap<>();
+            cluster.runForJson("readings show --home " + meterId + " --start " + start.minus(Duration.ofDays(6)))
+                    .get("readings")
+                    .forEach(row -> stored.put(
+                            Instant.parse(row.get("interval_start").asText()).getEpochSecond(),
+                            row.get("net_wh").asInt()));
+            assertThat(stored).as(meterId).isNotEmpty().isEqualTo(files.computeNetWattHours(meterId));
+        }
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("premises.seedCount", 5));
+    }
+
+    @Test
+    void refusesANewMeterWithoutAStartInAHomeThatHasOne() throws IOException {
+        String header = "meter_id,home_id,account_id\n";
+        registerMeters("n1,renewed,old");
+
+        for (String row : List.of("n2,renewed,new", "n2,renewed,old", "n1,renewed,old\nn2,renewed,old")) {
+            var output = cluster.runCli("meter import", writeFile(header + row + "\n"));
+            assertThat(output.exitStatus()).as(row).isEqualTo(ExitStatus.INVALID_INPUT);
+            assertThat(output.err()).contains("meter_id='n1'", "Add a start column");
+        }
+        registerMeters("n1,renewed,old,,2026-06-30\nn2,renewed,new,2026-07-01");
+        cluster.runForJson("meter import", writeFile(header + "n1,renewed,old\n"));
+        assertThat(listPeriods("renewed")).containsExactly("n1 old  07-01", "n2 new 07-01 ");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | a,2026-01-01,2026-07-09;b,2026-07-10 | a 01-01 07-10;b 07-10
+            2 | b,2026-07-10;a,2026-01-01            | a 01-01 07-10;b 07-10
+            3 | a,2026-01-01,2026-07-10;b,2026-07-10 | a 01-01 07-10;b 07-10
+            4 | a,2026-01-01,2026-07-09              | a 01-01 07-10;b 07-10
+            5 | a,2026-01-01,2026-06-30;b,2026-07-10 | a 01-01 07-01;b 07-10
+            6 | a,2026-01-01;c,2026-07-10            | a 01-01 07-10;c 07-10
+            7 | a,2026-01-01,2026-07-01              | a 01-01 07-01;b 07-01
+            8 | a,2026-01-01                         | a 01-01 07-01;b 07-01
+            9 | c,2026-08-01                         | a 01-01 07-01;b 07-01 08-01;c 08-01
+            """)
+    void correctsTheDateOfAMove(int number, String rows, String expectedPeriods) throws IOException {
+        String id = "move-" + number;
+        registerMeters("%s,%<s,a,2026-01-01,2026-06-30\n%<s,%<s,b,2026-07-01".formatted(id));
+        Path file = writeFile("meter_id,home_id,account_id,start,end\n"
+                + (rows + "\n").replace(';', '\n').replaceAll("(?m)^(?=.)", id + "," + id + ","));
+
+        JsonNode report = cluster.runForJson("meter import", file);
+
+        assertThat(listPeriods(id).stream()
+                        .map(period -> period.substring(id.length()).strip())
+                        .collect(Collectors.joining(";")))
+                .isEqualTo(expectedPeriods);
+        assertThat(report.path("detail").asText().contains("past time")).isEqualTo(number != 7 && number != 8);
+        assertThat(cluster.runForJson("meter import", file).get("updated_count").asInt())
+                .isZero();
+    }
+
+    @Test
+    void reportsAStartThatDoesNotTakeEffect() throws IOException {
+        registerMeters("late,late,a,2026-01-01\nlate,late,b,2026-07-01");
+
+        var output = cluster.runCli(
+                "meter import", writeFile("meter_id,home_id,account_id,start\nlate,late,b,2026-07-10\n"));
+
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("line 2", "keeps this home and account from 2026-07-01");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0 1", "1 0", "0,1", "1,0"})
+    void reportsAnExchangeOfMetersWithEqualDatesUntilItHasATime(String order) throws IOException {
+        String id = "exchange" + order.replace(" ", "and").replace(",", "then");
+        List<String> rows = List.of(
+                "%s-old,%<s,a,2026-01-01,2026-07-01\n".formatted(id), "%s-new,%<s,a,2026-07-01,\n".formatted(id));
+        List<Integer> exitStatuses = new ArrayList<>();
+        for (String indexes : Splitter.on(',').split(order)) {
+            String text = Splitter.on(' ')
+                    .splitToStream(indexes)
+                    .map(index -> rows.get(Integer.parseInt(index)))
+                    .collect(Collectors.joining());
+            exitStatuses.add(cluster.runCli("meter import", writeFile("meter_id,home_id,account_id,start,end\n" + text))
+                    .exitStatus());
+        }
+        assertThat(exitStatuses).containsOnlyOnce(ExitStatus.FAILURE).endsWith(ExitStatus.FAILURE);
+
+        registerMeters(String.join("", rows).replace("2026-07-01", "2026-07-01 10:15"));
+        assertThat(cluster.runForJson("meter list --home " + id).findValuesAsText("start"))
+                .containsExactly("2026-01-01T06:00:00Z", "2026-07-01T15:15:00Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0071,0072,73", "0071,72,0073", "71,0072,0073"})
+    void refusesAnIdentifierThatLostItsLeadingZeros(String row) throws IOException {
+        registerMeters("0071,0072,0073,2026-01-01");
+
+        var output = cluster.runCli(
+                "meter import", writeFile("meter_id,home_id,account_id,start\n" + row + ",2026-01-01\n"));
+
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.INVALID_INPUT);
+        assertThat(output.err()).contains("line 2", "may be the registered '007");
+    }
+
+    /** Describes each period as METER ACCOUNT START END, with the month and day of each bound. */
+    private List<String> listPeriods(String homeId) throws IOException {
+        return cluster.runForJson("meter list --home " + homeId).findParents("meter_id").stream()
+                .map(period -> Stream.of("meter_id", "account_id", "start", "end")
+                        .map(name -> period.path(name).asText("").replaceAll("^\\d{4}-|T.*Z$", ""))
+                        .collect(Collectors.joining(" ")))
+                .toList();
     }
 
     private List<Integer> listNetValues(String homeAndOptions) throws IOException {

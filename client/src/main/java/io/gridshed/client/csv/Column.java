@@ -63,6 +63,11 @@ public final class Column {
         return name;
     }
 
+    /** Returns the index in the header, or the number of columns for one that the file lacks. */
+    public int getIndex() {
+        return index;
+    }
+
     public String getMeaning() {
         return meaning;
     }

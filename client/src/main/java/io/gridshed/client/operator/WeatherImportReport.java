@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCount the rows that are stored
  * @param expiredCount the rows that are skipped, because they are older than the retention
+ * @param emptyCount the rows that are skipped, because they have no temperature
+ * @param emptyLines the lines of the first 20 of those
  */
 public record WeatherImportReport(
         Outcome outcome,
@@ -15,6 +17,8 @@ public record WeatherImportReport(
         boolean dryRun,
         int rowCount,
         int expiredCount,
+        int emptyCount,
+        List<Long> emptyLines,
         List<String> pendingRegions,
         List<String> ignoredColumns)
         implements UploadReport {

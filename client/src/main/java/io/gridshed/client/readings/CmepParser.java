@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 final class CmepParser {
     private static final int TIME_STAMP_FIELD = 6;
     private static final int METER_FIELD = 7;
+    private static final int PURPOSE_FIELD = 8;
     private static final int COMMODITY_FIELD = 9;
     private static final int UNIT_FIELD = 10;
     private static final int MULTIPLIER_FIELD = 11;
@@ -31,6 +32,9 @@ final class CmepParser {
             Map.of("KWH", Channel.IMPORT, "GKWH", Channel.EXPORT, "NKWH", Channel.NET);
     /** Registers, and the sum of both directions. Any other unit with WH in its name may be energy that must not be skipped. */
     private static final Pattern SKIPPED_ENERGY_UNIT = Pattern.compile(".*REG|SKWH");
+
+    /** Calculated totals, load profiles, and data that a receiver returns. OK, RESEND and HISTORY are metered. */
+    private static final Set<String> UNMETERED_PURPOSES = Set.of("SUMMARY", "PROFILE", "TEMPLATE", "REJECT");
 
     private final CsvRecordReader reader;
     private final MeterValueSink sink;
@@ -54,7 +58,11 @@ final class CmepParser {
             Channel channel = CHANNELS.get(unit);
             boolean isElectric = type.equals("MEPMD01")
                     && !Set.of("G", "W", "S").contains(Ascii.toUpperCase(reader.getField(COMMODITY_FIELD)));
-            if (isElectric && channel != null) {
+            if (isElectric && UNMETERED_PURPOSES.contains(Ascii.toUpperCase(reader.getField(PURPOSE_FIELD)))) {
+                sink.skipRecord(
+                        String.valueOf(reader.createError(PURPOSE_FIELD, "is a purpose whose values are not metered")
+                                .getMessage()));
+            } else if (isElectric && channel != null) {
                 readIntervals(channel);
             } else if (isElectric
                     && (unit.isEmpty()
@@ -93,13 +101,15 @@ final class CmepParser {
                             ? endSeconds + seconds
                             : reader.getCompactTime(field).toEpochSecond(offset))
                     : resolveLocalEnd(channel + meterId, field, isImplied ? endSeconds + seconds : -1, seconds);
-            int quality = reader.getField(field + 2).isEmpty() ? ValueStatus.MISSING : readQuality(field + 1);
+            boolean isEmpty = reader.getField(field + 2).isEmpty();
+            boolean isFlaggedMissing =
+                    Ascii.toUpperCase(reader.getField(field + 1)).startsWith("N");
             sink.addValue(
                     reader.getLineNumber(),
                     endSeconds - seconds,
                     seconds,
-                    quality == ValueStatus.MISSING ? 0 : reader.getNumber(field + 2) * multiplier * 1000,
-                    quality);
+                    isFlaggedMissing ? 0 : isEmpty ? Double.NaN : reader.getNumber(field + 2) * multiplier * 1000,
+                    isEmpty ? ValueStatus.MISSING : readQuality(field + 1));
         }
     }
 
@@ -119,10 +129,12 @@ final class CmepParser {
 
     private int readIntervalSeconds() {
         Integer digits = Ints.tryParse(reader.getField(INTERVAL_FIELD));
-        if (digits == null || digits <= 0 || digits > 100) {
-            throw reader.createError(INTERVAL_FIELD, "is not an interval of up to an hour, written as MMDDhhmm");
+        if (digits == null || digits <= 0 || digits > 12_000_000) {
+            throw reader.createError(INTERVAL_FIELD, "is not an interval of up to 12 months, written as MMDDhhmm");
         }
-        return 60 * (digits / 100 * 60 + digits % 100);
+        // Values of a day or more are skipped, so the length of a month has no effect.
+        int dayCount = digits / 1_000_000 * 30 + digits / 10_000 % 100;
+        return 60 * ((dayCount * 24 + digits / 100 % 100) * 60 + digits % 100);
     }
 
     /** Vendors append status bits to the flag. A stands for an adjustment, and R for a raw value. */

@@ -41,6 +41,14 @@ final class EnergyColumns {
         qualities = reader.listColumns("quality");
     }
 
+    boolean hasDirection() {
+        return direction.isPresent();
+    }
+
+    List<Column> getQualityColumns() {
+        return qualities;
+    }
+
     /** Returns delivered, received, net or {@link ColumnMapping#SKIP}. */
     String readFlow() {
         return direction.isPresent() ? direction.getCode() : "net";
@@ -49,7 +57,13 @@ final class EnergyColumns {
     /** Returns null for a row that is no active energy, or that the mapping leaves out. */
     @Nullable
     Quality readQuality() {
-        List<String> codes = qualities.isEmpty() ? List.of() : List.copyOf(Lists.transform(qualities, Column::getCode));
+        return readQuality(qualities);
+    }
+
+    /** Returns the worst quality in {@code columns}, or null as {@link #readQuality()} does. */
+    @Nullable
+    Quality readQuality(List<Column> columns) {
+        List<String> codes = columns.isEmpty() ? List.of() : List.copyOf(Lists.transform(columns, Column::getCode));
         if ((unit.isPresent() && unit.getCode().equals(ColumnMapping.SKIP))
                 || readFlow().equals(ColumnMapping.SKIP)
                 || codes.contains(ColumnMapping.SKIP)) {

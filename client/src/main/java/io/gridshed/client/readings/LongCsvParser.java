@@ -3,6 +3,7 @@ package io.gridshed.client.readings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -38,6 +39,9 @@ final class LongCsvParser {
     private final MeterColumns series;
     private final EnergyColumns energy;
     private final EnergyColumns.Values values;
+    /** Whether the energy column has only the import, and not the net energy. */
+    private final boolean hasImportColumn;
+
     private final Column date;
     private final Column start;
     private final Column end;
@@ -66,6 +70,9 @@ final class LongCsvParser {
         series = new MeterColumns(reader, sink);
         values = new EnergyColumns.Values(reader);
         energy = new EnergyColumns(reader);
+        hasImportColumn = values.export().isPresent()
+                || (!energy.hasDirection()
+                        && Ascii.toLowerCase(values.kilowattHours().getName()).contains("import"));
         reader.checkSimilarNames();
         date = reader.getColumn("date");
         start = reader.getColumn("interval_start");
@@ -115,11 +122,12 @@ final class LongCsvParser {
         if (interval.starts().isEmpty()) {
             throw time.createError(Timestamps.describeClockChange("does not exist", zone));
         }
-        String flow = values.export().isPresent() && energy.readFlow().equals("net") ? "delivered" : energy.readFlow();
+        String flow = hasImportColumn && energy.readFlow().equals("net") ? "delivered" : energy.readFlow();
         LongSupplier orderedStart =
                 interval.isNearClockChange() ? deferStart(flow + series.getId(), interval, time) : null;
         addValue(flow, values.selectColumn(), interval, orderedStart, quality);
-        if (!values.export().isEmpty()) {
+        // With a direction column, another row can have the export.
+        if (energy.hasDirection() ? !values.export().isEmpty() : values.export().isPresent()) {
             addValue("received", values.export(), interval, orderedStart, quality);
         }
     }
@@ -142,7 +150,7 @@ final class LongCsvParser {
             throws IOException {
         series.selectSeries(flow);
         long lineNumber = reader.getLineNumber();
-        double wattHours = quality == ValueStatus.MISSING ? 0 : energy.readWattHours(value) * energy.readMultiplier();
+        double wattHours = readWattHours(value, quality);
         if (orderedStart == null) {
             sink.addValue(
                     lineNumber, interval.starts().getFirst().getEpochSecond(), interval.seconds(), wattHours, quality);
@@ -150,6 +158,14 @@ final class LongCsvParser {
             sink.addStep(target ->
                     target.addValue(lineNumber, orderedStart.getAsLong(), interval.seconds(), wattHours, quality));
         }
+    }
+
+    /** An empty export beside an import is 0. */
+    private double readWattHours(Column value, int quality) {
+        if (quality == ValueStatus.MISSING) {
+            return energy.readQuality() == ReadingRows.Quality.MISSING ? 0 : Double.NaN;
+        }
+        return value.isEmpty() ? 0 : energy.readWattHours(value) * energy.readMultiplier();
     }
 
     private Interval getInterval() {

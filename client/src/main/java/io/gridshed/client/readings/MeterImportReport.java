@@ -1,5 +1,7 @@
 package io.gridshed.client.readings;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.UploadReport;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome present in the last report only
  * @param newCount the rows of meters that were not registered
  * @param committedCount how many of the new and updated rows are durable
+ * @param problems the line and cause of up to 20 stored rows that need a correction
  */
 public record MeterImportReport(
         @Nullable Outcome outcome,
@@ -20,5 +23,6 @@ public record MeterImportReport(
         long updatedCount,
         long unchangedCount,
         long committedCount,
-        List<String> ignoredColumns)
+        List<String> ignoredColumns,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> problems)
         implements UploadReport {}

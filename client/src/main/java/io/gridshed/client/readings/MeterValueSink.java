@@ -19,13 +19,16 @@ public interface MeterValueSink {
     void selectSeries(MeterKey meter, int seriesCode, long revision) throws IOException;
 
     /**
-     * @param wattHours is ignored for a missing value. An export may have either sign.
+     * @param wattHours of a missing value is NaN for an empty field, and otherwise ignored. An export may have either sign.
      * @param quality one of those of {@link io.gridshed.core.premises.ValueStatus}
      */
     void addValue(long lineNumber, long startSeconds, int intervalSeconds, double wattHours, int quality);
 
     /** Counts a row, record or block that has no active electric energy, or that the mapping leaves out. */
     void skipRow();
+
+    /** Counts and lists a record whose energy is not a meter's reading. */
+    void skipRecord(String description);
 
     /** Counts and reports a value whose interval the file does not determine. */
     void rejectValue(String problem);

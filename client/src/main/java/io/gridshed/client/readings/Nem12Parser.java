@@ -13,10 +13,20 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 
 /** Reads the NEM12 format of the Australian Energy Market Operator's Meter Data File Format. The meter identifier is the NMI. */
 final class Nem12Parser {
     private static final ZoneOffset MARKET_OFFSET = ZoneOffset.ofHours(10);
+    /** The zones in the National Electricity Market whose standard time is not market time. Other markets use the format with their own. */
+    private static final Set<String> MARKET_ZONES = Set.of(
+            "Australia/Adelaide",
+            "Australia/South",
+            "Australia/Broken_Hill",
+            "Australia/Yancowinna",
+            "Australia/Lord_Howe",
+            "Australia/LHI");
+
     private static final Map<String, Double> WATT_HOURS_BY_UNIT = Map.of("WH", 1.0, "KWH", 1e3, "MWH", 1e6);
     /** By the first character of a suffix. The format names directions from the grid's side, so E is the home's import. */
     private static final Map<Character, Channel> CHANNELS =
@@ -43,7 +53,8 @@ final class Nem12Parser {
     Nem12Parser(ReadingFormat.Source source, MeterValueSink sink) throws IOException {
         this.sink = sink;
         reader = new CsvRecordReader(source.input(), source.name());
-        zone = requireNonNullElse(source.mapping().timeZone(), MARKET_OFFSET);
+        ZoneId statedZone = requireNonNullElse(source.mapping().timeZone(), MARKET_OFFSET);
+        zone = MARKET_ZONES.contains(statedZone.getId()) ? MARKET_OFFSET : statedZone;
     }
 
     void readRecords() throws IOException {
@@ -137,7 +148,7 @@ final class Nem12Parser {
                     lineNumber,
                     dayStartSeconds + (long) index * intervalSeconds,
                     intervalSeconds,
-                    values[index],
+                    qualities[index] == ValueStatus.MISSING && Double.isNaN(values[index]) ? 0 : values[index],
                     quality);
         }
         valueCount = 0;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems the line and cause of up to 20 rows that do not count
  * @param estimatedCount how many of {@code readingCount} are estimates
  * @param missingCount the intervals that the file marks as missing, or leaves empty
- * @param skippedCount the rows that are no active energy, or that the mapping leaves out
+ * @param skippedCount the rows that are no active energy of an interval, or that the mapping leaves out
  * @param premises absent for a file of devices
  */
 public record ReadingFileReport(
@@ -50,8 +50,15 @@ public record ReadingFileReport(
     /**
      * The further figures of a file of premises meters. Each energy is the sum of that channel in the whole file.
      *
-     * @param revisedCount how many of the counted readings replace another energy
+     * @param revisedCount the values that replace or withdraw another energy
      * @param rejectedCount the readings that do not count, because they are too old, in the future, or of an undetermined interval
+     * @param skippedRecords the line and cause of up to 20 skipped records that have energy, such as daily totals
      */
-    public record PremisesTotals(long revisedCount, long rejectedCount, long importWh, long exportWh, long netWh) {}
+    public record PremisesTotals(
+            long revisedCount,
+            long rejectedCount,
+            long importWh,
+            long exportWh,
+            long netWh,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> skippedRecords) {}
 }

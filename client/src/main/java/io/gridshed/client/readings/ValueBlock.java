@@ -81,6 +81,11 @@ final class ValueBlock implements MeterValueSink {
     }
 
     @Override
+    public void skipRecord(String description) {
+        addStep(sink -> sink.skipRecord(description));
+    }
+
+    @Override
     public void rejectValue(String problem) {
         addStep(sink -> sink.rejectValue(problem));
     }

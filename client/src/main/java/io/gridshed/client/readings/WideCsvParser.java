@@ -35,6 +35,7 @@ final class WideCsvParser {
     private final MeterValueSink sink;
     private final MeterColumns series;
     private final EnergyColumns energy;
+    private final WideQualityColumns qualities;
     private final Column date;
     private final List<Column> cells = new ArrayList<>();
     /** By cell, its interval's index in a day of 24 hours. An index occurs twice if the header repeats an hour. */
@@ -61,6 +62,7 @@ final class WideCsvParser {
                         "the header has %d interval columns, such as 00:15 or HE1, which do not make a day of 5, 15, 30 or 60 minutes each"
                                 .formatted(cells.size())));
         indexLabels(labels);
+        qualities = WideQualityColumns.assignColumns(reader, energy.getQualityColumns(), cells);
     }
 
     /** Returns the ignored columns. */
@@ -74,7 +76,7 @@ final class WideCsvParser {
 
     private void readRows() throws IOException {
         while (reader.nextRow()) {
-            ReadingRows.Quality quality = energy.readQuality();
+            ReadingRows.Quality quality = energy.readQuality(qualities.rowColumns());
             if (quality == null) {
                 sink.skipRow();
             } else {
@@ -121,7 +123,7 @@ final class WideCsvParser {
         }
     }
 
-    private void addRow(int quality) throws IOException {
+    private void addRow(int rowQuality) throws IOException {
         ZonedDateTime dayStart = date.getPeriodStart().atZone(getZone());
         if (!dayStart.equals(dayStart.toLocalDate().atStartOfDay(getZone()))) {
             throw date.createError("is not the start of a day in time zone " + getZone());
@@ -139,6 +141,16 @@ final class WideCsvParser {
         series.selectSeries(energy.readFlow());
         for (int index = 0; index < (isSequential ? intervalCount : cells.size()); index++) {
             Column cell = cells.get(index);
+            int quality = rowQuality;
+            if (!qualities.intervalColumns().isEmpty()) {
+                ReadingRows.Quality cellQuality =
+                        energy.readQuality(qualities.intervalColumns().subList(index, index + 1));
+                if (cellQuality == null) {
+                    sink.skipRow();
+                    continue;
+                }
+                quality = Math.min(quality, MeterColumns.toStatusQuality(cellQuality));
+            }
             boolean isMissing =
                     quality == ValueStatus.MISSING || cell.getRawText().isEmpty();
             double wattHours = isMissing ? 0 : cell.getQuantity(unit, Unit.WH) * multiplier;
@@ -150,7 +162,7 @@ final class WideCsvParser {
                         reader.getLineNumber(),
                         startSeconds,
                         intervalSeconds,
-                        wattHours,
+                        isMissing && quality != ValueStatus.MISSING ? Double.NaN : wattHours,
                         isMissing ? ValueStatus.MISSING : quality);
             }
         }

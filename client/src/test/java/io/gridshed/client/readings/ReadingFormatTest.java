@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
@@ -12,12 +13,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadingFormatTest {
@@ -50,6 +53,11 @@ class ReadingFormatTest {
         @Override
         public void skipRow() {
             lines.add("skipped");
+        }
+
+        @Override
+        public void skipRecord(String description) {
+            lines.add("skipped " + description);
         }
 
         @Override
@@ -160,6 +168,62 @@ class ReadingFormatTest {
     }
 
     @Test
+    void readsAnEmptyExportAsZero() throws IOException {
+        String file = "meter_id,interval_start,interval_seconds,import_kwh,export_kwh\nm,2026-07-01T12:00Z,900,0.5,\n";
+
+        assertThat(readFile(ReadingFormat.CSV, file, "{}"))
+                .containsExactly("m 0 0 2026-07-01T12:00:00Z 900 500 A", "m 1 0 2026-07-01T12:00:00Z 900 0 A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%2$s,%1$s", "%1$s,%2$s", "block", "row and interval"})
+    void appliesAWideStatusToItsOwnInterval(String layout) throws IOException {
+        List<String> names =
+                IntStream.rangeClosed(1, 24).mapToObj("HE%d"::formatted).toList();
+        List<String> codes = IntStream.range(0, 24)
+                .mapToObj(hour -> hour == 1 ? "E" : hour == 23 ? "Missing" : "A")
+                .toList();
+        String file = formatWideRow(layout, "meter,date,unit", "Quality", names, Collections.nCopies(24, "Status"))
+                + formatWideRow(layout, "m,2026-07-01,Wh", "A", Collections.nCopies(24, "5"), codes);
+
+        assertThat(readFile(ReadingFormat.WIDE, file, "{time_zone: Z}").stream()
+                        .map(value -> value.substring(value.length() - 1))
+                        .collect(Collectors.joining()))
+                .isEqualTo("AE" + "A".repeat(21) + "M");
+    }
+
+    @Test
+    void refusesAWideHeaderWithAStatusForSomeIntervals() {
+        String header = IntStream.rangeClosed(1, 24)
+                .mapToObj(hour -> ",HE" + hour + (hour < 3 ? ",Status" : ""))
+                .collect(Collectors.joining("", "\nmeter,date,unit", "\n"));
+
+        assertRefused(ReadingFormat.WIDE, header, "2 quality columns for 24 intervals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PROFILE", "Summary", "TEMPLATE", "REJECT"})
+    void skipsCmepRecordsThatAreNotMetered(String purpose) throws IOException {
+        String record = CMEP_RECORD + "KWH,1,00000100,1,202607010100,,1\n";
+
+        assertThat(readFile(ReadingFormat.CMEP, record.replace("OK", purpose) + record.replace("OK", "History"), "{}"))
+                .containsExactly(
+                        "skipped file, line 1: field 9, '" + purpose + "', is a purpose whose values are not metered",
+                        "m 0 0 2026-07-01T00:00:00Z 3600 1000 A");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Adelaide, 14:00", "Broken_Hill, 14:00", "Sydney, 14:00", "Perth, 16:00"})
+    void readsNem12InMarketTime(String city, String dayStart) throws IOException {
+        assertThat(readFile(
+                                ReadingFormat.NEM12,
+                                NEM12_SERIES + NEM12_DAY + "A\n900\n",
+                                "{time_zone: Australia/" + city + "}")
+                        .getFirst())
+                .contains("2026-06-30T" + dayStart);
+    }
+
+    @Test
     void namesTheLineAndCauseOfADefect() {
         assertRefused(ReadingFormat.NEM12, NEM12_SERIES + NEM12_DAY + "A\n", "truncated");
         assertRefused(ReadingFormat.NEM12, NEM12_SERIES + NEM12_DAY + "0.5,A\n900\n", "announces 48 values");
@@ -173,6 +237,16 @@ class ReadingFormatTest {
                 ReadingFormat.CSV,
                 "meter,date,end time,interval_seconds,wh\nm,2026-07-01,00:00,900,1\n",
                 "the start or the end of its date");
+    }
+
+    private static String formatWideRow(
+            String layout, String prefix, String rowQuality, List<String> values, List<String> qualities) {
+        if (layout.equals("block")) {
+            return String.join(",", prefix, String.join(",", values), String.join(",", qualities)) + "\n";
+        }
+        boolean hasRowQuality = !layout.contains("%");
+        return Streams.zip(values.stream(), qualities.stream(), (hasRowQuality ? "%s,%s" : layout)::formatted)
+                .collect(Collectors.joining(",", (hasRowQuality ? rowQuality + "," : "") + prefix + ",", "\n"));
     }
 
     private static void assertRefused(ReadingFormat format, String file, String cause) {

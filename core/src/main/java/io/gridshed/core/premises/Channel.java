@@ -9,6 +9,14 @@ public enum Channel {
 
     public static final int COUNT = 3;
 
+    public static Channel fromSeriesCode(int seriesCode) {
+        return switch (seriesCode % COUNT) {
+            case 0 -> IMPORT;
+            case 1 -> EXPORT;
+            default -> NET;
+        };
+    }
+
     /** @param register counts from 0 */
     public int getSeriesCode(int register) {
         return register * COUNT

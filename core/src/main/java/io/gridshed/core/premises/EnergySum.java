@@ -34,10 +34,13 @@ public final class EnergySum {
         highestRanks = new long[intervalCount];
     }
 
-    /** Adds one register. Its net series counts where it outranks both others. A channel without a value is 0. */
-    public void addRegister(SeriesValues imported, SeriesValues exported, SeriesValues net) {
+    /** Adds one register. A channel without a value is 0. */
+    public void addRegister(RegisterValues register) {
+        SeriesValues imported = register.imported();
+        SeriesValues exported = register.exported();
+        SeriesValues net = register.net();
         for (int offset = 0; offset < statuses.length; offset++) {
-            if (net.outranksSeries(imported, offset) && net.outranksSeries(exported, offset)) {
+            if (register.isNetCounted(offset)) {
                 int value = net.wattHours[offset];
                 addValue(offset, Math.max(0, value), Math.max(0, -value), net.statuses[offset], net.ranks[offset]);
             } else {

@@ -4,6 +4,7 @@ import com.google.protobuf.StringValue;
 import io.gridshed.core.premises.proto.MeterBatch;
 import io.gridshed.core.premises.proto.MeterPeriod;
 import io.gridshed.core.premises.proto.MeterRecord;
+import io.gridshed.core.premises.proto.MeterRevision;
 import io.gridshed.core.store.RecordKey;
 import io.gridshed.core.store.RecordStore;
 import io.gridshed.core.store.RecordTable;
@@ -115,32 +116,53 @@ public final class MeterRegistry {
         return result;
     }
 
-    public void applyBatch(MeterBatch batch, long nowMillis) {
-        batch.getPeriodsList().forEach(period -> putPeriod(period, nowMillis));
+    /** Returns a meter's periods after {@code revision}. */
+    public static List<MeterPeriod> revisePeriods(List<MeterPeriod> periods, MeterRevision revision) {
+        List<MeterPeriod> result = periods.stream()
+                .filter(period -> !revision.getRemovedStartMillisList().contains(period.getStartMillis()))
+                .toList();
+        for (MeterPeriod added : revision.getPeriodsList()) {
+            result = addPeriod(result, added);
+        }
+        return result;
     }
 
-    private void putPeriod(MeterPeriod added, long nowMillis) {
-        String meterId = added.getMeterId();
+    public void applyBatch(MeterBatch batch, long nowMillis) {
+        Stream.concat(
+                        batch.getPeriodsList().stream()
+                                .map(period -> MeterRevision.newBuilder()
+                                        .setMeterId(period.getMeterId())
+                                        .addPeriods(period)
+                                        .build()),
+                        batch.getRevisionsList().stream())
+                .forEachOrdered(revision -> applyRevision(revision, batch.getFileHash(), nowMillis));
+    }
+
+    private void applyRevision(MeterRevision revision, long fileHash, long nowMillis) {
+        String meterId = revision.getMeterId();
         MeterRecord previous = getMeter(meterId);
-        List<MeterPeriod> periods = addPeriod(previous.getPeriodsList(), added);
+        List<MeterPeriod> periods = revisePeriods(previous.getPeriodsList(), revision);
         boolean changesHomes = previous.getPeriodsCount() > 0
                 && !reduceToHomes(periods).equals(reduceToHomes(previous.getPeriodsList()));
         meters.putRecord(
                 RecordKey.fromText(meterId),
                 MeterRecord.newBuilder()
                         .addAllPeriods(periods)
+                        .setFirstFileHash(previous.getPeriodsCount() == 0 ? fileHash : previous.getFirstFileHash())
                         // The time keeps the versions of a restored center above those that the regions have.
                         .setHomeVersion(
                                 changesHomes
                                         ? Math.max(previous.getHomeVersion() + 1, nowMillis)
                                         : previous.getHomeVersion())
                         .build());
-        Stream.concat(previous.getPeriodsList().stream(), Stream.of(added))
+        Stream.concat(previous.getPeriodsList().stream(), revision.getPeriodsList().stream())
                 .map(MeterPeriod::getHomeId)
                 .distinct()
                 .forEach(homeId -> updateHome(homeId, meterId, periods));
-        if (!added.getAccountId().isEmpty()) {
-            accountMeters.putRecord(createAccountKey(added.getAccountId(), meterId), StringValue.of(meterId));
+        for (MeterPeriod added : revision.getPeriodsList()) {
+            if (!added.getAccountId().isEmpty()) {
+                accountMeters.putRecord(createAccountKey(added.getAccountId(), meterId), StringValue.of(meterId));
+            }
         }
     }
 

@@ -37,10 +37,10 @@ public final class SeriesValues {
         commitIndexes = new long[intervalCount];
     }
 
-    /** In rising order: a missing value; imported values by revision and then quality; corrections by their commit. */
+    /** In rising order: a missing value that is no withdrawal; imported values by revision and then quality; corrections by their commit. */
     public static long computeRank(int status, long revision, boolean isCorrection, long commitIndex) {
         int quality = ValueStatus.getQuality(status);
-        return quality == ValueStatus.MISSING
+        return quality == ValueStatus.MISSING && !ValueStatus.isWithdrawal(status)
                 ? quality
                 : isCorrection ? CORRECTION_RANK + commitIndex : revision << 2 | quality;
     }
@@ -64,7 +64,9 @@ public final class SeriesValues {
     @CanIgnoreReturnValue
     public Effect addValue(long interval, int value, int status, long rank, long commitIndex) {
         int offset = (int) (interval - firstInterval);
-        boolean differs = ValueStatus.getQuality(statuses[offset]) > ValueStatus.MISSING && wattHours[offset] != value;
+        boolean hadEnergy = hasEnergy(offset);
+        boolean differs =
+                hadEnergy != (ValueStatus.getQuality(status) > ValueStatus.MISSING) || wattHours[offset] != value;
         if (!outranks(rank, commitIndex, ranks[offset], commitIndexes[offset])) {
             return differs && rank == ranks[offset] ? Effect.CONFLICTED : Effect.REPEATED;
         }
@@ -72,7 +74,11 @@ public final class SeriesValues {
         statuses[offset] = status;
         ranks[offset] = rank;
         commitIndexes[offset] = commitIndex;
-        return differs ? Effect.REVISED : Effect.COUNTED;
+        return hadEnergy && differs ? Effect.REVISED : Effect.COUNTED;
+    }
+
+    boolean hasEnergy(int offset) {
+        return ValueStatus.getQuality(statuses[offset]) > ValueStatus.MISSING;
     }
 
     boolean outranksSeries(SeriesValues other, int offset) {

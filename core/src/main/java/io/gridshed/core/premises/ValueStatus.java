@@ -13,6 +13,7 @@ public final class ValueStatus {
     private static final int COUNT_SHIFT = 2;
     private static final int PHASE_SHIFT = 6;
     private static final int SHARED = 1 << 10;
+    private static final int WITHDRAWAL = 1 << 11;
 
     private ValueStatus() {}
 
@@ -23,6 +24,15 @@ public final class ValueStatus {
     /** Marks a reading of a home whose devices several regions owned meanwhile. Each would credit the others' shed too. */
     public static int markShared(int status) {
         return status | SHARED;
+    }
+
+    /** Marks a missing value that ranks as a reading does. Any other missing value, as all that version 4 logged, ranks below every reading. */
+    public static int markWithdrawal(int status) {
+        return status | WITHDRAWAL;
+    }
+
+    static boolean isWithdrawal(int status) {
+        return (status & WITHDRAWAL) != 0;
     }
 
     static boolean isShared(int status) {
@@ -39,7 +49,7 @@ public final class ValueStatus {
 
     /** Returns a value that is equal for the intervals of one reading. */
     static int getExtent(int status) {
-        return status & ~(ACTUAL | SHARED);
+        return status & ~(ACTUAL | SHARED | WITHDRAWAL);
     }
 
     static boolean startsReading(int status, long interval) {

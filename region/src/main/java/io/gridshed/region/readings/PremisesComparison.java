@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.MeterTable;
+import io.gridshed.core.premises.RegisterValues;
 import io.gridshed.core.premises.SeriesValues;
 import io.gridshed.core.premises.SeriesValues.Effect;
 import io.gridshed.core.premises.ValueStatus;
@@ -25,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -54,6 +57,9 @@ final class PremisesComparison {
 
     /** @param position in the batch */
     private record Extent(int position, int meterIndex, long firstInterval, long endInterval) {}
+
+    /** @param seriesEffect disregards the register's other channels */
+    private record AddedReading(long startInterval, int status, long rank, Effect seriesEffect) {}
 
     /** @param view includes the earlier batches of the same import */
     PremisesComparison(PremisesView view, PremisesBatch batch, TimeCheck timeCheck) {
@@ -131,7 +137,7 @@ final class PremisesComparison {
                         startMillis + grid.getStartMillis(ValueStatus.getIntervalCount((int) cursor.getIndex()));
                 String previousRejection = rejection;
                 rejection = timeCheck.findRejection(startMillis, readingEndMillis);
-                if (rejection != null && isReported(meter)) {
+                if (rejection != null && !chunk.getIsCopy() && hasEnergy((int) cursor.getIndex())) {
                     reply.setRejectedCount(reply.getRejectedCount() + 1);
                     if (previousRejection == null || reply.getProblemsCount() == 0) {
                         addProblem(meter, chunk, startMillis, rejection);
@@ -171,26 +177,35 @@ final class PremisesComparison {
             MeterReadings meter = reducedBatch.getMeters(extent.position());
             Int2IntMap seriesIndexes = getSeriesIndexes(extent);
             Map<Integer, SeriesValues> valuesByCode = new HashMap<>();
+            IntFunction<SeriesValues> getSeries = seriesCode -> valuesByCode.computeIfAbsent(
+                    seriesCode,
+                    _ -> requireNonNullElseGet(
+                            stored.get(seriesIndexes.getOrDefault(seriesCode, -1)),
+                            () -> new SeriesValues(firstInterval, (int) (endInterval - firstInterval))));
             MeterReadings.Builder reduced = meter.toBuilder().clearChunks();
+            List<List<AddedReading>> readingsByChunk = new ArrayList<>();
             for (SeriesChunk chunk : meter.getChunksList()) {
-                SeriesValues values = valuesByCode.computeIfAbsent(
-                        chunk.getSeriesCode(),
-                        code -> requireNonNullElseGet(
-                                stored.get(seriesIndexes.getOrDefault(code.intValue(), -1)),
-                                () -> new SeriesValues(extent.firstInterval(), (int)
-                                        (extent.endInterval() - extent.firstInterval()))));
-                if (compareChunk(meter, chunk, values)) {
+                readingsByChunk.add(new ArrayList<>());
+                if (addChunk(chunk, getSeries.apply(chunk.getSeriesCode()), readingsByChunk.getLast())) {
                     reduced.addChunks(chunk);
                 }
+            }
+            // Whether a reading counts depends on all channels of its register.
+            for (int index = 0; index < meter.getChunksCount(); index++) {
+                SeriesChunk chunk = meter.getChunks(index);
+                reportChunk(
+                        meter,
+                        chunk,
+                        readingsByChunk.get(index),
+                        RegisterValues.collectSeries(chunk.getSeriesCode() / Channel.COUNT, getSeries));
             }
             reducedBatch.setMeters(extent.position(), reduced);
         }
     }
 
-    /** Returns whether any value counts. One that does not count now never will. */
-    private boolean compareChunk(MeterReadings meter, SeriesChunk chunk, SeriesValues values) {
+    /** Appends to {@code readings}, and returns whether any value counts in its series. One that does not count now never will. */
+    private boolean addChunk(SeriesChunk chunk, SeriesValues values, List<AddedReading> readings) {
         boolean hasEffect = false;
-        boolean hasConflict = false;
         long readingStart = openChunk(chunk);
         Effect effect = Effect.REPEATED;
         for (long interval = readingStart; cursor.advanceReading(); interval++) {
@@ -202,22 +217,42 @@ final class PremisesComparison {
             hasEffect |= partEffect == Effect.COUNTED || partEffect == Effect.REVISED;
             effect = Comparators.max(effect, partEffect);
             if (interval + 1 == readingStart + ValueStatus.getIntervalCount(status)) {
-                if (isReported(meter)) {
-                    countEffect(effect);
-                    if (effect == Effect.CONFLICTED && !hasConflict) {
-                        hasConflict = true;
-                        addProblem(
-                                meter,
-                                chunk,
-                                grid.getStartMillis(readingStart),
-                                "already has another value of the same revision");
-                    }
-                }
+                readings.add(new AddedReading(readingStart, status, rank, effect));
                 readingStart = interval + 1;
                 effect = Effect.REPEATED;
             }
         }
         return hasEffect;
+    }
+
+    /** A copy is not counted, but its conflicts are problems, since the regions then have different values. */
+    private void reportChunk(
+            MeterReadings meter, SeriesChunk chunk, List<AddedReading> readings, RegisterValues register) {
+        Channel channel = Channel.fromSeriesCode(chunk.getSeriesCode());
+        boolean hasConflict = false;
+        for (AddedReading reading : readings) {
+            Effect effect = reading.seriesEffect();
+            if (effect != Effect.CONFLICTED && hasEnergy(reading.status())) {
+                Effect registerEffect =
+                        register.classifyReading(channel, reading.startInterval(), reading.status(), reading.rank());
+                effect = registerEffect == Effect.COUNTED ? effect : registerEffect;
+            }
+            if (!chunk.getIsCopy() && hasEnergy(reading.status())) {
+                countEffect(effect);
+            } else if (!chunk.getIsCopy() && effect == Effect.REVISED) {
+                reply.setRevisedCount(reply.getRevisedCount() + 1);
+            }
+            if (effect == Effect.CONFLICTED && !hasConflict) {
+                hasConflict = true;
+                addProblem(
+                        meter,
+                        chunk,
+                        grid.getStartMillis(reading.startInterval()),
+                        reading.seriesEffect() == Effect.CONFLICTED
+                                ? "already has another value of the same revision"
+                                : "already has a reading of another length, or another energy in its net or directional channels");
+            }
+        }
     }
 
     private void countEffect(Effect effect) {
@@ -230,9 +265,8 @@ final class PremisesComparison {
         }
     }
 
-    /** Returns whether the report counts the reading at the cursor. */
-    private boolean isReported(MeterReadings meter) {
-        return !meter.getIsCopy() && ValueStatus.getQuality((int) cursor.getIndex()) != ValueStatus.MISSING;
+    private static boolean hasEnergy(int status) {
+        return ValueStatus.getQuality(status) != ValueStatus.MISSING;
     }
 
     private void addProblem(MeterReadings meter, SeriesChunk chunk, long startMillis, String predicate) {

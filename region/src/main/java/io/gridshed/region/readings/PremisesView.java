@@ -5,6 +5,7 @@ import io.gridshed.core.premises.EnergySum;
 import io.gridshed.core.premises.ImportTable;
 import io.gridshed.core.premises.MeterTable;
 import io.gridshed.core.premises.PremisesGrid;
+import io.gridshed.core.premises.RegisterValues;
 import io.gridshed.core.premises.SeriesValues;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.region.readings.store.ArchivedSegments;
@@ -104,8 +105,6 @@ record PremisesView(
                 .map(code -> code / Channel.COUNT)
                 .distinct()
                 .forEach(register -> meter.addRegister(
-                        values.get(seriesIndexes.get(Channel.IMPORT.getSeriesCode(register))),
-                        values.get(seriesIndexes.get(Channel.EXPORT.getSeriesCode(register))),
-                        values.get(seriesIndexes.get(Channel.NET.getSeriesCode(register)))));
+                        RegisterValues.collectSeries(register, code -> values.get(seriesIndexes.get(code)))));
     }
 }
