@@ -36,6 +36,9 @@ import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.log.LargeRequestGate;
+import io.gridshed.server.task.Signal;
+import io.gridshed.server.task.TimedWaiter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -57,6 +60,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControlLog implements ControlPlane {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
+    private static final Duration ARCHIVE_TIMEOUT = Duration.ofMillis(300);
     private static final int FRAGMENT_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 1024;
     private static final int MAX_QUEUED_OPT_OUT_COUNT = 1 << 17;
 
@@ -415,6 +419,17 @@ public final class ControlLog implements ControlPlane {
     @Override
     public boolean conflictsWithArchive() {
         return log.conflictsWithArchive() || dependentLogs.stream().anyMatch(ReplicatedLog::conflictsWithArchive);
+    }
+
+    /** Returns once the archive has every applied entry, or after a short timeout, since an operator's action must work without it. */
+    void awaitArchiveBriefly(TimedWaiter waiter) {
+        var archived = new Signal(waiter);
+        var _ = log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).whenComplete((_, _) -> archived.notifyWaiter());
+        try {
+            archived.awaitNotification(ARCHIVE_TIMEOUT);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** Makes a conflict of the cell's other log count as one of the cell. */

@@ -48,6 +48,7 @@ import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
 import io.gridshed.server.registry.ReturnViews;
 import io.gridshed.server.registry.StepViews;
+import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -72,8 +73,14 @@ public final class LocalOperations {
     private final ControlLog control;
     private final RegionStateMachine state;
     private final StatusReader statusReader;
+    private final TimedWaiter waiter;
 
     public LocalOperations(String region, ControlLog control, StatusReader statusReader) {
+        this(region, control, statusReader, TimedWaiter.SYSTEM);
+    }
+
+    LocalOperations(String region, ControlLog control, StatusReader statusReader, TimedWaiter waiter) {
+        this.waiter = waiter;
         this.region = region;
         this.control = control;
         this.state = control.getState();
@@ -378,6 +385,10 @@ public final class LocalOperations {
         if (recorded.hasRefusedAction()) {
             throw ProblemType.NOT_FOUND.createException(
                     recorded.getRefusedAction().getDetail());
+        }
+        if (!action.hasRecordedAction()) {
+            // Until the center has merged the action, only the archive could return it after the cell's loss.
+            control.awaitArchiveBriefly(waiter);
         }
     }
 

@@ -67,7 +67,8 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         control.setRetirementCheck(context.liveConfig()::isRetired);
         synchronizer = new ClockSynchronizer(context, clock, log, state);
         statusReader = new StatusReader(context.node().id(), control, observations);
-        localOperations = new LocalOperations(context.node().site(), control, statusReader);
+        localOperations = new LocalOperations(
+                context.node().site(), control, statusReader, context.runtime().getWaiter());
         timeZone = context.config().getRegion(context.node().site()).timeZone();
         tasks = context.createTaskRunner();
         random = context.runtime().getRandom();

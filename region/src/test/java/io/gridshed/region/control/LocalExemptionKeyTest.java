@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
@@ -21,10 +22,12 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class LocalExemptionKeyTest {
@@ -165,10 +168,37 @@ class LocalExemptionKeyTest {
         return PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     }
 
+    @Test
+    void asksTheArchiveForAnExemptionAndAcknowledgesItAlsoWithoutAnAnswer() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        var archiveRequest = new CompletableFuture<Void>();
+        ControlLog control = createCell(
+                "cell",
+                log -> Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
+                    if (!method.getName().equals("awaitArchived")) {
+                        return method.invoke(log, arguments);
+                    }
+                    archiveRequest.complete(null);
+                    return new CompletableFuture<Long>();
+                }));
+
+        assertThat(exemptDevice(control, "d0")).isNotEmpty();
+        assertThat(archiveRequest).isDone();
+    }
+
     private ControlLog createCell(String cellId) {
+        return createCell(cellId, UnaryOperator.identity());
+    }
+
+    private ControlLog createCell(String cellId, UnaryOperator<ReplicatedLog> wrapLog) {
         var state = new RegionStateMachine();
         var control = new ControlLog(
-                new InMemoryLog(new ControlStateMachine(state)), state, clock, createObservations(state), time);
+                wrapLog.apply(new InMemoryLog(new ControlStateMachine(state))),
+                state,
+                clock,
+                createObservations(state),
+                time);
         control.initializeCell(cellId).join();
         control.applyRegistryChange(createEpochChange(cellId)).join();
         control.applyRegistryChange(createEnrollment(2, 2)).join();
