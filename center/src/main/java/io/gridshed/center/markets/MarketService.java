@@ -57,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Changes resources, and computes and signs their performance. Thread-safe. */
 public final class MarketService {
@@ -114,11 +115,12 @@ public final class MarketService {
     }
 
     private OperationResponse changeResource(Caller caller, ResourceRequest request) {
-        List<String> unknownHomeIds = replica.readCurrentState(CenterState::getDirectory)
-                .matchLabels(DeviceField.HOME, requireNonNull(request.addHomeIds()))
-                .unknownLabels();
-        Checks.checkInput(
-                unknownHomeIds.isEmpty(), "No enrolled device has home_id=" + Iterables.getFirst(unknownHomeIds, ""));
+        MarketResource resource = request.resource();
+        long startMillis = resource.from() == null
+                ? replica.getEpochMillis()
+                : resource.from().toEpochMilli();
+        ResourceTable resources = getResources();
+        checkHomes(request, resources, startMillis);
         if (Boolean.TRUE.equals(request.dryRun())) {
             return new OperationResponse(
                     Outcome.ACKNOWLEDGED,
@@ -130,14 +132,14 @@ public final class MarketService {
                     List.of(),
                     List.of());
         }
-        MarketResource resource = request.resource();
-        ResourceTerms.Builder terms = ResourceTerms.newBuilder()
-                .setResource(resource.name())
-                .setStartMillis(
-                        resource.from() == null
-                                ? replica.getEpochMillis()
-                                : resource.from().toEpochMilli());
+        ResourceTerms.Builder terms =
+                ResourceTerms.newBuilder().setResource(resource.name()).setStartMillis(startMillis);
+        // Only another market resets the method.
         Optional.ofNullable(resource.market())
+                .filter(market -> resource.method() != null
+                        || resources.listTermsInForce(startMillis).stream()
+                                .noneMatch(inForce -> inForce.getResource().equals(resource.name())
+                                        && inForce.getMarket().equals(market.toString())))
                 .ifPresent(market -> terms.setMarket(market.toString())
                         .setMethod(requireNonNullElse(
                                         resource.method(), market.getMethods().getFirst())
@@ -157,6 +159,30 @@ public final class MarketService {
                 .addAllRemovedHomeIds(requireNonNull(request.removeHomeIds()));
         return runner.acknowledgeWhenArchived(runner.commitRequest(
                 caller, "put_resource", request, operation -> operation.setChangeResource(change)));
+    }
+
+    private void checkHomes(ResourceRequest request, ResourceTable resources, long startMillis) {
+        List<String> removedHomeIds = requireNonNull(request.removeHomeIds());
+        List<String> unknownHomeIds = replica.readCurrentState(CenterState::getDirectory)
+                .matchLabels(
+                        DeviceField.HOME,
+                        Stream.concat(
+                                        requireNonNull(request.addHomeIds()).stream(),
+                                        removedHomeIds.stream()
+                                                .filter(homeId -> !resources.hasMembershipHistory(homeId)))
+                                .toList())
+                .unknownLabels();
+        Checks.checkInput(
+                unknownHomeIds.isEmpty(), "No enrolled device has home_id=" + Iterables.getFirst(unknownHomeIds, ""));
+        for (String homeId : removedHomeIds) {
+            resources
+                    .findLaterJoin(homeId, request.resource().name(), startMillis)
+                    .ifPresent(joinTime -> {
+                        throw new InvalidInputException(
+                                "home_id=%s joins the resource only at %s; remove it from that time"
+                                        .formatted(homeId, joinTime));
+                    });
+        }
     }
 
     private void exportMembers(String name, OutputStream output) throws IOException {

@@ -10,6 +10,7 @@ import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.payments.HomeEarnings;
 import io.gridshed.client.payments.PaymentItem;
@@ -33,9 +34,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sets rates, starts and approves runs, and reads the ledger. Nothing is reported before it is archived. Thread-safe. */
@@ -51,6 +54,15 @@ public final class PaymentService {
     }
 
     public OperationResponse putRate(Caller caller, ProgramRate request) {
+        Checks.checkInput(
+                Stream.of(
+                                request.usdPerKwh(),
+                                request.usdPerEvent(),
+                                request.usdPerSeason(),
+                                request.season(),
+                                request.source())
+                        .anyMatch(Objects::nonNull),
+                "A rate needs one of usd_per_kwh, usd_per_event, usd_per_season, season and source");
         Rate.Builder rate = Rate.newBuilder()
                 .setProgram(ProgramService.normalizeName(request.program()))
                 .setStartMillis(resolveMillis(request.from()));

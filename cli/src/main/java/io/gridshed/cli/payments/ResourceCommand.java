@@ -118,8 +118,12 @@ public final class ResourceCommand {
                         OperationResponse.class);
                 requests.add(new ResourceRequest(withoutTerms, homeIds, null, null));
             }
-            readHomeBatches(removedHomesFile)
-                    .forEach(homeIds -> requests.add(new ResourceRequest(withoutTerms, null, homeIds, null)));
+            for (List<String> homeIds : readHomeBatches(removedHomesFile)) {
+                client.sendRequest(
+                        createRequest(new ResourceRequest(withoutTerms, null, homeIds, /* dryRun= */ true)),
+                        OperationResponse.class);
+                requests.add(new ResourceRequest(withoutTerms, null, homeIds, null));
+            }
             OperationResponse response = client.sendChange(idempotencyKey, createRequest(requests.getFirst()));
             for (int index = 1; index < requests.size() && response.outcome() == Outcome.ACKNOWLEDGED; index++) {
                 String batchKey = UUID.nameUUIDFromBytes((idempotencyKey + " " + index).getBytes(UTF_8))

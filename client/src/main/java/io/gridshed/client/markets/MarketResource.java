@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A resource's terms for the events that start from {@code from} until its next terms. In a request, an absent field keeps the value
- * that is in force at that time, except that {@code market} resets {@code method}.
+ * that is in force at that time, and a present one holds until that field's next change. Another {@code market} resets {@code method}.
  *
  * @param from by default the time of the request
  * @param lossFactor multiplies the measured reduction; initially 1

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a program pays for the events that start from {@code from} until its next rate. In a request, an absent field keeps the value
- * that is in force at that time.
+ * that is in force at that time, and a present one holds until that field's next change.
  *
  * @param from by default the time of the request
  * @param season rates with the same name share one credit per season; empty means the event's calendar year

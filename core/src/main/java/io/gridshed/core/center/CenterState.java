@@ -101,8 +101,8 @@ public final class CenterState {
         homeHistory = new HomeHistory(directory, store, version);
         auditLog = new AuditLog(store);
         approvals = new ApprovalTable(events, decisions, auditLog);
-        ledger = new PaymentLedger(store);
-        resources = new ResourceTable(store);
+        ledger = new PaymentLedger(store, version);
+        resources = new ResourceTable(store, version);
         feed = new FeedTable(store);
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
@@ -262,7 +262,10 @@ public final class CenterState {
     }
 
     /** Derives what a state of version 5 lacks. It may use only that state, so that a backup converts as a log does. */
-    private void convertVersion5() {}
+    private void convertVersion5() {
+        ledger.convertVersion5();
+        resources.convertVersion5();
+    }
 
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
     public Stream<SnapshotRecord> captureSnapshot() {

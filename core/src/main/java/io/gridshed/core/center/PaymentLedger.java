@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.payments.proto.ItemList;
 import io.gridshed.core.payments.proto.LedgerItem;
 import io.gridshed.core.payments.proto.LedgerLine;
@@ -51,8 +52,8 @@ public final class PaymentLedger {
     /** A line with the item that booked it. */
     public record Booking(LedgerItem item, LedgerLine line) {}
 
-    PaymentLedger(RecordStore store) {
-        rates = new RateTable(store);
+    PaymentLedger(RecordStore store, StateVersion version) {
+        rates = new RateTable(store, version);
         runs = new RecordTable<>(store, TableId.PAYMENT_RUNS, RunRecord.parser());
         items = new RecordTable<>(store, TableId.LEDGER_ITEMS, LedgerItem.parser());
         itemsBySubject = new RecordTable<>(store, TableId.LEDGER_SUBJECTS, ItemList.parser());
@@ -144,6 +145,10 @@ public final class PaymentLedger {
             count += 1 + streamRunPages(run.getRunNumber(), bucket).count();
         }
         return bucket;
+    }
+
+    void convertVersion5() {
+        rates.convertVersion5();
     }
 
     Decision applyRequest(PaymentRequest request, String principal, long nowMillis) {

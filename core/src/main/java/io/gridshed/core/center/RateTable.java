@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.RateList;
 import io.gridshed.core.store.RecordKey;
@@ -11,11 +12,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The dated rates of all programs. Any thread may read. */
+/** The dated rates of all programs, stored as {@link DatedFields}. Any thread may read. */
 public final class RateTable {
     private final RecordTable<RateList> ratesByProgram;
+    private final StateVersion version;
 
-    RateTable(RecordStore store) {
+    RateTable(RecordStore store, StateVersion version) {
+        this.version = version;
         ratesByProgram = new RecordTable<>(store, TableId.RATES, RateList.parser());
     }
 
@@ -23,8 +26,19 @@ public final class RateTable {
     public List<Rate> listRates() {
         return ratesByProgram
                 .streamAscending(RecordKey.MIN, RecordKey.MAX)
-                .flatMap(list -> list.getRatesList().stream())
+                .flatMap(list -> DatedFields.resolveChanges(list.getRatesList(), Rate.class).stream())
                 .toList();
+    }
+
+    void convertVersion5() {
+        for (RateList list :
+                ratesByProgram.streamAscending(RecordKey.MIN, RecordKey.MAX).toList()) {
+            ratesByProgram.putRecord(
+                    RecordKey.fromText(list.getRates(0).getProgram()),
+                    RateList.newBuilder()
+                            .addAllRates(DatedFields.deriveChanges(list.getRatesList(), Rate.class))
+                            .build());
+        }
     }
 
     void putRate(Rate change) {
@@ -33,12 +47,13 @@ public final class RateTable {
         ratesByProgram
                 .findRecord(key)
                 .ifPresent(list -> list.getRatesList().forEach(rate -> ratesByStart.put(rate.getStartMillis(), rate)));
+        // Version 5 copied every field in force into each rate.
         Map.Entry<Long, Rate> inForce = ratesByStart.floorEntry(change.getStartMillis());
         ratesByStart.put(
                 change.getStartMillis(),
-                inForce == null
-                        ? change
-                        : inForce.getValue().toBuilder().mergeFrom(change).build());
+                inForce != null && (version.isVersion5() || inForce.getKey() == change.getStartMillis())
+                        ? inForce.getValue().toBuilder().mergeFrom(change).build()
+                        : change);
         ratesByProgram.putRecord(
                 key, RateList.newBuilder().addAllRates(ratesByStart.values()).build());
     }

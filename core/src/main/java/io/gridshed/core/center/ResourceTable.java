@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.markets.proto.HomeMembership;
 import io.gridshed.core.markets.proto.ResourceChange;
 import io.gridshed.core.markets.proto.ResourceTerms;
@@ -17,12 +18,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The market resources, with their dated terms and members. Any thread may read. */
+/** The market resources, with their dated terms and members. The terms are stored as {@link DatedFields}. Any thread may read. */
 public final class ResourceTable {
     private final RecordTable<TermsList> termsByResource;
     private final RecordTable<HomeMembership> membershipsByHome;
+    private final StateVersion version;
 
-    ResourceTable(RecordStore store) {
+    ResourceTable(RecordStore store, StateVersion version) {
+        this.version = version;
         termsByResource = new RecordTable<>(store, TableId.RESOURCE_TERMS, TermsList.parser());
         membershipsByHome = new RecordTable<>(store, TableId.RESOURCE_MEMBERS, HomeMembership.parser());
     }
@@ -31,14 +34,14 @@ public final class ResourceTable {
     public List<ResourceTerms> listTerms() {
         return termsByResource
                 .streamAscending(RecordKey.MIN, RecordKey.MAX)
-                .flatMap(list -> list.getTermsList().stream())
+                .flatMap(list -> resolveTerms(list).stream())
                 .toList();
     }
 
     public List<ResourceTerms> listTermsInForce(long timeMillis) {
         return termsByResource
                 .streamAscending(RecordKey.MIN, RecordKey.MAX)
-                .flatMap(list -> findInForce(list.getTermsList(), timeMillis).stream())
+                .flatMap(list -> findInForce(resolveTerms(list), timeMillis).stream())
                 .toList();
     }
 
@@ -52,6 +55,47 @@ public final class ResourceTable {
         return homeIdsByResource;
     }
 
+    /** Returns the time after {@code timeMillis} at which a home that is no member then joins {@code resource}. */
+    public Optional<Instant> findLaterJoin(String homeId, String resource, long timeMillis) {
+        List<ResourceTerms> changes = listMembershipChanges(homeId);
+        return isMember(homeId, resource, timeMillis)
+                ? Optional.empty()
+                : changes.stream()
+                        .filter(change -> change.getStartMillis() > timeMillis
+                                && change.getResource().equals(resource))
+                        .findFirst()
+                        .map(change -> Instant.ofEpochMilli(change.getStartMillis()));
+    }
+
+    public boolean hasMembershipHistory(String homeId) {
+        return !listMembershipChanges(homeId).isEmpty();
+    }
+
+    void convertVersion5() {
+        for (TermsList list :
+                termsByResource.streamAscending(RecordKey.MIN, RecordKey.MAX).toList()) {
+            // An absent loss factor is 1, and not the field's default.
+            List<ResourceTerms> terms = list.getTermsList().stream()
+                    .map(stored -> stored.hasLossFactorMillionths()
+                            ? stored
+                            : stored.toBuilder()
+                                    .setLossFactorMillionths(1_000_000)
+                                    .build())
+                    .toList();
+            TermsList.Builder converted =
+                    TermsList.newBuilder().addAllTerms(DatedFields.deriveChanges(terms, ResourceTerms.class));
+            for (int index = 0; index < terms.size(); index++) {
+                ResourceTerms.Builder change = converted.getTermsBuilder(index);
+                // A method belongs to its market, so the two change together.
+                if (change.hasMarket() || change.hasMethod()) {
+                    change.setMarket(terms.get(index).getMarket())
+                            .setMethod(terms.get(index).getMethod());
+                }
+            }
+            termsByResource.putRecord(RecordKey.fromText(terms.getFirst().getResource()), converted.build());
+        }
+    }
+
     Decision applyChange(ResourceChange change) {
         String resource = change.getTerms().getResource();
         long startMillis = change.getTerms().getStartMillis();
@@ -59,10 +103,15 @@ public final class ResourceTable {
                 .findRecord(RecordKey.fromText(resource))
                 .orElse(TermsList.getDefaultInstance())
                 .getTermsList();
-        ResourceTerms terms = findInForce(history, startMillis).orElse(ResourceTerms.getDefaultInstance()).toBuilder()
+        Optional<ResourceTerms> inForce = findInForce(history, startMillis);
+        // Version 5 copied every field in force into each of the terms.
+        ResourceTerms terms = inForce
+                .filter(found -> version.isVersion5() || found.getStartMillis() == startMillis)
+                .orElse(ResourceTerms.getDefaultInstance())
+                .toBuilder()
                 .mergeFrom(change.getTerms())
                 .build();
-        if (!terms.hasMarket()) {
+        if (inForce.isEmpty() && !terms.hasMarket()) {
             return Decisions.refuseAsConflict("resource=%s does not exist at from=%s, so it needs a market"
                     .formatted(resource, Instant.ofEpochMilli(startMillis)));
         }
@@ -79,13 +128,21 @@ public final class ResourceTable {
         }
         change.getAddedHomeIdsList().forEach(homeId -> putMembership(homeId, joining));
         for (String homeId : change.getRemovedHomeIdsList()) {
-            if (findInForce(listMembershipChanges(homeId), startMillis)
-                    .filter(found -> found.getResource().equals(resource))
-                    .isPresent()) {
+            if (isMember(homeId, resource, startMillis)) {
                 putMembership(homeId, joining.toBuilder().clearResource().build());
             }
         }
         return Decision.getDefaultInstance();
+    }
+
+    private boolean isMember(String homeId, String resource, long timeMillis) {
+        return findInForce(listMembershipChanges(homeId), timeMillis)
+                .filter(found -> found.getResource().equals(resource))
+                .isPresent();
+    }
+
+    private static List<ResourceTerms> resolveTerms(TermsList list) {
+        return DatedFields.resolveChanges(list.getTermsList(), ResourceTerms.class);
     }
 
     private List<ResourceTerms> listMembershipChanges(String homeId) {
