@@ -7,7 +7,8 @@ from fractions import Fraction
 from history import CLOCK_TOLERANCE_S, History, Json, READING_INTERVAL_S, Request, parse_time
 from result_checks import get_share, get_window, is_excluded, list_rows
 
-MAX_SEND_DELAYS_S = {"charger": 0.5, "cloud": 10}
+# A command that was written before the acknowledgement may be in transit. The batch adapter abandons a request after 5 s.
+MAX_SEND_DELAYS_S = {"charger": 0.5, "cloud": 5}
 MAX_RELEASE_DELAY_S = 60
 ESTIMATED_FLAG = 32
 

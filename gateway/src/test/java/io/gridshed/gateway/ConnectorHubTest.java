@@ -81,6 +81,32 @@ class ConnectorHubTest implements LinkStream<NodeBatch> {
     }
 
     @Test
+    void listsADeviceThatHasChangedItsConnectorWhileItMayHoldALease() {
+        cell.log.curtailAllDevices("E1");
+        long leaseEndMillis =
+                cell.log.getCommittedState().getShadows().getDesiredState(0).expiresAtMillis();
+        cell.log.setConnector(0, "", ExpiryEnforcer.DEVICE, "");
+
+        assertThat(listDevices().getDepartedProfilesList())
+                .singleElement()
+                .matches(profile -> profile.getDepartureMs() >= leaseEndMillis
+                        && profile.getMetering().equals("none"));
+    }
+
+    @Test
+    void tellsANewProcessWhichCurtailmentARampEnds() {
+        cell.log.curtailAllDevices("E1");
+        syncDevice(confirmPresentState().setIsCurtailing(true).setPowerW(0));
+        cell.log.cancelEvent(420_000);
+
+        CurrentState answer = syncDevice(LinkStatus.newBuilder().setIsUnreachable(true));
+
+        assertThat(answer.getRunningCommand().hasOffsetTenthsCelsius()).isTrue();
+        assertThat(answer.getRunningCommand().getExpiresAtMs())
+                .isEqualTo(answer.getCommand().getReleaseAtMs());
+    }
+
+    @Test
     void recordsTheConfirmationOfUnreachableEquipmentButNoContact() {
         long index = cell.log.getCommittedState().getShadows().getIndex(0);
 

@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
@@ -38,8 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class CenterRegistryReader implements RegistryReader {
     private final CenterReplica replica;
     private final RegionLinks links;
+    private final EquipmentCheck equipment;
 
-    CenterRegistryReader(CenterReplica replica, RegionLinks links) {
+    CenterRegistryReader(CenterReplica replica, RegionLinks links, EquipmentCheck equipment) {
+        this.equipment = equipment;
         this.replica = replica;
         this.links = links;
     }
@@ -115,18 +118,27 @@ final class CenterRegistryReader implements RegistryReader {
         SetMultimap<String, String> pendingRegions =
                 replica.readState(state -> state.getOutbox().findPendingRestrictions());
         DeviceDirectory directory = replica.readState(CenterState::getDirectory);
-        return Page.collectPage(
+        Page<RestrictionRecord> listed = Page.collectPage(
                 ScanThrottle.filterStream(
                         records.map(record -> nameRemainingDevices(record, directory)),
                         record -> filter.test(record.getRestriction())),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
-                record -> RegionViews.describeRestriction(
-                        record,
-                        List.copyOf(pendingRegions.get(record.getRestriction().getRestrictionId())),
-                        !directory.hasEnrolledDevice(
-                                record.getRestriction().getHomeIdsList(),
-                                record.getRestriction().getDeviceIdsList())));
+                record -> record);
+        SetMultimap<String, String> regionsById =
+                equipment.findUnreleasedRegions(Lists.transform(listed.items(), RestrictionRecord::getRestriction));
+        regionsById.putAll(pendingRegions);
+        return new Page<>(
+                listed.items().stream()
+                        .map(record -> RegionViews.describeRestriction(
+                                record,
+                                List.copyOf(
+                                        regionsById.get(record.getRestriction().getRestrictionId())),
+                                !directory.hasEnrolledDevice(
+                                        record.getRestriction().getHomeIdsList(),
+                                        record.getRestriction().getDeviceIdsList())))
+                        .toList(),
+                listed.nextCursor());
     }
 
     /** A removal at one region takes a home out of the restriction, which still covers that home's devices elsewhere. */

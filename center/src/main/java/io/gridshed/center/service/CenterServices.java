@@ -35,7 +35,8 @@ public record CenterServices(
                 new DeviceImporter(context, settings, replica, links),
                 new ExemptionService(settings, replica, new ConnectorService(context, replica, links)),
                 new ExemptionImporter(context, settings, replica, links),
-                new CenterRegistryReader(replica, links),
+                new CenterRegistryReader(
+                        replica, links, new EquipmentCheck(new ConnectorService(context, replica, links))),
                 new ProgramService(settings, replica),
                 new ForecastService(context::config, settings, replica, links),
                 new FeederService(settings, replica),

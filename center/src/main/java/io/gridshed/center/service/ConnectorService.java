@@ -1,7 +1,5 @@
 package io.gridshed.center.service;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Strings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
@@ -12,18 +10,11 @@ import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.ConnectorStatus;
-import io.gridshed.client.operator.OperationResponse;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.device.ExpiryEnforcer;
-import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.region.proto.ConnectedProcesses;
 import io.gridshed.server.region.proto.ConnectedProcessesRequest;
 import io.gridshed.server.region.proto.RegionConnectorServiceGrpc;
-import io.gridshed.server.region.proto.UnreleasedEquipment;
-import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -31,9 +22,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
-/** Reads the state of the connectors, and of their equipment, from the regions. */
+/** Reads the state of the connectors from the regions. */
 public record ConnectorService(NodeContext context, CenterReplica replica, RegionLinks links) {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
@@ -46,41 +36,6 @@ public record ConnectorService(NodeContext context, CenterReplica replica, Regio
         return Route.defineRoute(
                         "GET", ConnectorStatus.PATH, Permission.READ_MONITORING, "List the connectors' processes")
                 .respondWithPage(ConnectorStatus.class, request -> listProcesses(request.getPageRequest()));
-    }
-
-    /** Returns {@code response} with each region pending in which the equipment of {@code restriction} may still hold or apply a curtailment. */
-    OperationResponse checkEquipmentReleases(OperationResponse response, Restriction restriction) {
-        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
-        RoaringBitmap devices = RoaringBitmap.or(
-                directory.findDevices(restriction.getDeviceIdsList()),
-                directory.findHomeDevices(restriction.getHomeIdsList()));
-        if (devices.stream()
-                .allMatch(index -> directory.getRecord(index).getExpiryEnforcer() == ExpiryEnforcer.DEVICE.ordinal())) {
-            return response;
-        }
-        return response.withUnreleasedEquipment(
-                findUnreleasedRegions(response.effectiveRegions(), requireNonNull(response.exemptionId())));
-    }
-
-    /**
-     * Returns those of {@code regions} that have unreleased equipment, or do not answer.
-     *
-     * @param restrictionId empty for every restriction
-     */
-    List<String> findUnreleasedRegions(List<String> regions, String restrictionId) {
-        var request = UnreleasedEquipmentRequest.newBuilder()
-                .setRestrictionId(restrictionId)
-                .build();
-        if (restrictionId.isEmpty()
-                && listConnectors().stream()
-                        .allMatch(connector -> connector.getExpiryEnforcer() == ExpiryEnforcer.DEVICE)) {
-            return List.of();
-        }
-        Map<String, UnreleasedEquipment> answers = callRegions(regions, stub -> stub.findUnreleasedEquipment(request));
-        return regions.stream()
-                .filter(region ->
-                        !answers.containsKey(region) || answers.get(region).getDeviceCount() > 0)
-                .toList();
     }
 
     private Page<ConnectorStatus> listProcesses(PageRequest page) {
@@ -119,7 +74,7 @@ public record ConnectorService(NodeContext context, CenterReplica replica, Regio
                 deviceCount);
     }
 
-    private <R> Map<String, R> callRegions(
+    <R> Map<String, R> callRegions(
             List<String> regions, Function<RegionConnectorServiceGrpc.RegionConnectorServiceBlockingStub, R> call) {
         return links.callRegions(
                         regions,

@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Imports device files: checks the whole file, commits its batches, and waits for the regions to confirm them. */
 public final class DeviceImporter {
@@ -148,6 +149,7 @@ public final class DeviceImporter {
                     options.fileName(),
                     staged.getRowCount(DeviceRows.Change.NEW),
                     staged.getRowCount(DeviceRows.Change.UPDATED)));
+            int firstNewIndex = countDevices();
             Decision completion;
             try {
                 commitBatches(requestId, attempt);
@@ -162,7 +164,11 @@ public final class DeviceImporter {
                 replica.awaitCondition(
                         settings.exemptionTimeout(),
                         state -> state.getOutbox().computeBacklog(staged.getReleasingRegions(), lastSequence) == 0);
-                completion = lifecycle.createCompletion(createReport(null, null, 0), regions);
+                completion = lifecycle.createCompletion(
+                        createReport(null, null, 0),
+                        regions,
+                        RoaringBitmap.or(
+                                staged.getKnownDevices(), RoaringBitmap.bitmapOfRange(firstNewIndex, countDevices())));
                 // An import that has skipped rows stays incomplete, so that it can be repeated under its key.
                 if (conflict == null) {
                     replica.appendEntry(CenterEntry.newBuilder()
@@ -180,6 +186,10 @@ public final class DeviceImporter {
                     completion,
                     isSuperseded ? "Another request with this key or file has completed the import." : null,
                     conflict);
+        }
+
+        private int countDevices() {
+            return replica.readState(state -> state.getDirectory().getDeviceCount());
         }
 
         private void commitBatches(String requestId, ImportAttempt attempt) throws IOException {

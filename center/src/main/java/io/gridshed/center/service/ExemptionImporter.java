@@ -40,6 +40,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Imports a medical list. Each row becomes an exemption of its own, with its own audit entry. An import only adds, and
@@ -116,6 +117,7 @@ public final class ExemptionImporter {
 
         private final List<Long> expiredLines = new ArrayList<>();
         private final List<Long> unenrolledLines = new ArrayList<>();
+        private final RoaringBitmap devices = new RoaringBitmap();
         private int unchangedCount;
         private int committedCount;
 
@@ -128,6 +130,12 @@ public final class ExemptionImporter {
         void classifyRows(List<ExemptionFileParser.Row> rows, DeviceDirectory directory) {
             ExistingExemptions existing =
                     findExistingExemptions(Lists.transform(rows, ExemptionFileParser.Row::request));
+            devices.or(directory.findDevices(rows.stream()
+                    .flatMap(row -> row.request().deviceIds().stream())
+                    .toList()));
+            devices.or(directory.findHomeDevices(rows.stream()
+                    .flatMap(row -> row.request().homeIds().stream())
+                    .toList()));
             Set<ExemptionRequest> seenRequests = new HashSet<>();
             long earliestMillis = replica.getEarliestEpochMillis();
             for (ExemptionFileParser.Row row : rows) {
@@ -173,8 +181,8 @@ public final class ExemptionImporter {
                         replica.readState(state -> state.getOutbox().findPendingRestrictions());
                 restrictionIds.forEach(id -> regions.addAll(pending.get(id)));
                 if (conflict == null) {
-                    Decision completion =
-                            lifecycle.createCompletion(createReport(null, null, MAX_LOGGED_LINE_COUNT), regions);
+                    Decision completion = lifecycle.createCompletion(
+                            createReport(null, null, MAX_LOGGED_LINE_COUNT), regions, devices);
                     replica.appendEntry(CenterEntry.newBuilder()
                             .setImportDevices(DeviceBatch.newBuilder().setCompletion(completion)));
                 }
@@ -188,7 +196,9 @@ public final class ExemptionImporter {
                 return;
             }
             lifecycle.reportDelivery(
-                    lifecycle.createCompletion(createReport(null, null, Integer.MAX_VALUE), regions), null, conflict);
+                    lifecycle.createCompletion(createReport(null, null, Integer.MAX_VALUE), regions, devices),
+                    null,
+                    conflict);
         }
 
         private void commitNewRows() throws IOException {

@@ -60,7 +60,7 @@ public final class ExemptionService {
                                 request,
                                 operation -> operation.setAddRestriction(restriction)),
                         deliveryTimeout));
-        return connectors.checkEquipmentReleases(response, restriction);
+        return new EquipmentCheck(connectors).checkExemption(response, restriction.getEventId());
     }
 
     public OperationResponse removeExemption(Caller caller, String exemptionId) {

@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.OperationResponse;
@@ -9,6 +10,7 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.UploadReport;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.format.Bitmaps;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What imports of devices and of exemptions share. The first entry binds the idempotency key to the file, and the last logs the
@@ -58,9 +61,19 @@ record ImportLifecycle(
                                 .setDetail(Mappers.JSON.valueToTree(auditDetail).toString()));
     }
 
-    /** Describes an import whose rows are committed. It is in effect once {@code regions} have all earlier changes too. */
+    /** Describes an import whose rows are committed, and protect no device. */
     Decision createCompletion(UploadReport report, Collection<String> regions) {
+        return createCompletion(report, regions, new RoaringBitmap());
+    }
+
+    /**
+     * Describes an import whose rows are committed. It is in effect once {@code regions} have all earlier changes too, and the restricted
+     * equipment among its {@code devices} is released.
+     */
+    Decision createCompletion(UploadReport report, Collection<String> regions, RoaringBitmap devices) {
+        RoaringBitmap equipment = new EquipmentCheck(connectors).filterRestrictedEquipment(devices);
         return Decision.newBuilder()
+                .setSubjectDevices(equipment.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(equipment))
                 .setRequestId(getCompletionKey())
                 .addAllRegistryRegions(regions)
                 .setImportOutboxSequence(
@@ -101,8 +114,9 @@ record ImportLifecycle(
         if (!putDeliveryState(report, completion).isEmpty()) {
             return "Committed at the center. Delivery to the pending regions continues.";
         }
-        List<String> regions =
-                connectors.findUnreleasedRegions(completion.getRegistryRegionsList(), /* restrictionId= */ "");
+        List<String> regions = new EquipmentCheck(connectors)
+                .listUnreleasedRegions(
+                        Bitmaps.decodeBitmap(completion.getSubjectDevices()), /* eventId= */ "", List.of());
         report.putPOJO("pending_regions", regions);
         return regions.isEmpty() ? null : OperationResponse.describeUnreleasedEquipment(regions);
     }

@@ -68,6 +68,7 @@ final class ShowCommand extends OperatorCommand {
         fields.addField("Sequence number", live.epoch() + "." + live.index())
                 .addField("Confirmed", live.isConfirmed())
                 .addField("Last heard", live.lastHeard() == null ? "never" : live.lastHeard())
+                .addField("Not selectable", live.exclusion())
                 .addField("Power (kW)", live.powerKw())
                 .addField("Opted out at home", live.isOptedOutLocally())
                 .addField("Move effective at", live.effectiveAt())

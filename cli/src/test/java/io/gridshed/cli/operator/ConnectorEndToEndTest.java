@@ -179,11 +179,31 @@ class ConnectorEndToEndTest {
             assertThat(response.pendingRegions()).containsExactly("south");
             assertThat(response.effectiveRegions()).doesNotContain("south");
         }
+        assertThat(cluster.runForJson("exemption list").findValues("pending_regions"))
+                .isNotEmpty()
+                .allMatch(regions -> regions.toString().equals("[\"south\"]"));
+        assertThat(cluster.runCli("device import", writeDeviceFile("unrelated,south,battery,5,"))
+                        .exitStatus())
+                .isZero();
+        assertThat(cluster.runCli(
+                                "device import",
+                                writeDeviceFile(device.getProfile().deviceId() + ",south,ev_charger,7,polled"))
+                        .exitStatus())
+                .isEqualTo(3);
+
         waitUntil(() -> !isCurtailed.test(device));
+        device.setReachable(false);
+        device.setExclusion("it has two outlets");
         device.confirmDirective(device.findDirective().orElseThrow());
         for (String site : List.of("south", "center")) {
             waitUntil(() -> sendExemption.apply(site).outcome() == Outcome.ACKNOWLEDGED);
         }
+        waitUntil(() -> {
+            awaitAnswer(() -> link.refreshDirectives(List.of(device)));
+            return cluster.runCli("device show " + device.getProfile().deviceId())
+                    .out()
+                    .contains("it has two outlets");
+        });
     }
 
     @Test

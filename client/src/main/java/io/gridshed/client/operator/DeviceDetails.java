@@ -84,6 +84,7 @@ public record DeviceDetails(
      * @param missingHistoryRegions former regions of the device whose commands are not in {@code commands}
      * @param effectiveAt of the move or re-enrollment that brought the device; no event selects it earlier
      * @param curtailment what the device is doing, which may differ from the desired state; absent in normal operation
+     * @param exclusion why the device's connector would not curtail it, so that no event selects it
      */
     public record Live(
             long epoch,
@@ -100,7 +101,8 @@ public record DeviceDetails(
             List<Command> commands,
             List<String> missingHistoryRegions,
             @Nullable Instant effectiveAt,
-            @Nullable Curtailment curtailment) {
+            @Nullable Curtailment curtailment,
+            @Nullable String exclusion) {
 
         private Live redactFor(Role role) {
             return new Live(
@@ -120,7 +122,8 @@ public record DeviceDetails(
                     commands.stream().map(command -> command.redactFor(role)).toList(),
                     missingHistoryRegions,
                     effectiveAt,
-                    curtailment);
+                    curtailment,
+                    exclusion);
         }
     }
 

@@ -6,6 +6,9 @@ import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.api.AdapterProvider;
 import io.gridshed.connector.api.AdapterSettings;
+import io.gridshed.server.http.LimitedHttpsPort;
+import io.gridshed.server.node.ConnectionBudget;
+import io.gridshed.server.node.SystemTimeSource;
 import io.javalin.Javalin;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
@@ -23,7 +25,7 @@ public final class VtnAdapter implements Adapter {
     static final int MAX_BODY_BYTES = 1 << 20;
 
     /** With {@link #MAX_BODY_BYTES}, this bounds the memory of requests. */
-    private static final int MAX_CONNECTION_COUNT = 128;
+    private static final ConnectionBudget.Limits CONNECTION_LIMITS = new ConnectionBudget.Limits(64, 64);
 
     private static final long REACHABILITY_INTERVAL_SECONDS = 2;
 
@@ -53,7 +55,9 @@ public final class VtnAdapter implements Adapter {
         var resources = new VenResources(
                 context.link(),
                 AdapterSettings.parseSettings(context.connectorName(), context.settings(), VtnSettings.class));
+        var port = new LimitedHttpsPort(SystemTimeSource.INSTANCE, CONNECTION_LIMITS);
         var routes = new VtnRoutes(
+                port,
                 new VenTokens(
                         context.connectorName(),
                         Files.readString(context.files().secretFile()).strip(),
@@ -72,15 +76,16 @@ public final class VtnAdapter implements Adapter {
                                 context.files().certificateFile(),
                                 context.files().keyFile()));
                         http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
-                        var connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
+                        var connector =
+                                new ServerConnector(jetty, port.createTlsFactory(tls), new HttpConnectionFactory(http));
                         connector.setHost(context.bindAddress().getHostString());
                         connector.setPort(context.bindAddress().getPort());
-                        jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
                         return connector;
                     });
                     routes.addRoutes(config.routes);
                 })
                 .start();
+        port.scheduleChecks(server.jettyServer().server());
         var _ = timer.scheduleWithFixedDelay(
                 resources::reportReachability, 0, REACHABILITY_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }

@@ -15,6 +15,7 @@ import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.connector.api.CellUnavailableException;
+import io.gridshed.server.http.LimitedHttpsPort;
 import io.gridshed.server.http.Problems;
 import io.gridshed.server.openadr.Forms;
 import io.gridshed.server.openadr.Messages;
@@ -30,7 +31,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The routes that a VEN needs in pull mode. It may write only reports. */
-record VtnRoutes(VenTokens tokens, VenObjects objects, VenReports reports) {
+record VtnRoutes(LimitedHttpsPort port, VenTokens tokens, VenObjects objects, VenReports reports) {
     private static final String BEARER_PREFIX = "Bearer ";
 
     /** Each is a query parameter that a list's field of the same name must equal. */
@@ -129,7 +130,7 @@ record VtnRoutes(VenTokens tokens, VenObjects objects, VenReports reports) {
                 throw new ProblemException(
                         ProblemType.UNAUTHENTICATED.createProblem("The access token is missing, invalid or expired"));
             }
-            handler.handle(exchange);
+            port.handleAuthenticated(exchange, handler);
         };
     }
 

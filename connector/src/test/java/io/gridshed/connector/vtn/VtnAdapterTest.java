@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
+import com.google.common.io.Closer;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.connector.api.AdapterContext;
@@ -24,6 +25,7 @@ import io.gridshed.server.openadr.Times;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -38,6 +40,7 @@ import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -324,6 +327,20 @@ class VtnAdapterTest {
         assertThat(sendRequest("POST", "/reports", report, 400).path("detail").asText())
                 .contains("resourceName='d0'");
         assertThat(device.readings).isEmpty();
+    }
+
+    @Test
+    @Timeout(25)
+    void servesANewConnectionBesideMoreIdleOnesThanItsLimit() throws Exception {
+        try (Closer sockets = Closer.create()) {
+            for (int i = 0; i < 160; i++) {
+                sockets.register(new Socket(InetAddress.getLoopbackAddress(), adapter.getPort()));
+            }
+            client.shutdownNow();
+            client = HttpClient.newBuilder().sslContext(client.sslContext()).build();
+
+            assertThat(listCurtailments()).isEmpty();
+        }
     }
 
     @Test

@@ -64,7 +64,7 @@ public final class CenterState {
     private final ApprovalTable approvals;
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
-    private final DeviceDirectory directory = new DeviceDirectory();
+    private final DeviceDirectory directory = new DeviceDirectory(version);
     private final PolicyTable policies = new PolicyTable(cells, outbox);
     private final RestrictionCoverage coverage;
     private final RestrictionExpiry expiry;
@@ -79,7 +79,7 @@ public final class CenterState {
     private boolean wasLastEntryGated;
 
     private final RestrictionTable restrictions;
-    private final FormerRegions formerRegions = new FormerRegions(directory, outbox);
+    private final FormerRegions formerRegions = new FormerRegions(directory, outbox, version);
     private final DeviceTransfers transfers;
     private final DeviceResender resender;
     private final Enrollment enrollment;
@@ -265,6 +265,7 @@ public final class CenterState {
     private void convertVersion5() {
         ledger.convertVersion5();
         resources.convertVersion5();
+        formerRegions.shareVendorGroups("", RoaringBitmap.bitmapOfRange(0, directory.getDeviceCount()));
     }
 
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */

@@ -1,6 +1,7 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
@@ -19,9 +20,11 @@ import io.gridshed.core.device.OwnershipTable;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.store.MemoryRecordStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -48,9 +51,9 @@ import org.roaringbitmap.RoaringBitmapWriter;
  */
 public final class DeviceDirectory {
     /** {@link DeviceField#IS_OWNED} is 1 unless the device was removed. */
-    private final DeviceTable table = new DeviceTable();
+    private final DeviceTable table;
 
-    private final DeviceRegistry records = new DeviceTableView(() -> table);
+    private final DeviceRegistry records;
     /** The few distinct locations. {@link #locationIndexes} holds one index into it per device. */
     private final List<Location> locations = new CopyOnWriteArrayList<>();
 
@@ -70,7 +73,10 @@ public final class DeviceDirectory {
      */
     public record LabelMatch(Set<String> regions, List<String> unknownLabels) {}
 
-    DeviceDirectory() {}
+    DeviceDirectory(StateVersion version) {
+        table = new DeviceTable(new MemoryRecordStore(), version::isVersion5);
+        records = new DeviceTableView(() -> table);
+    }
 
     /** Returns the number of indexes in use, those of removed devices included. */
     public int getDeviceCount() {
@@ -153,6 +159,19 @@ public final class DeviceDirectory {
     /** Scans for the distinct identifiers of {@code column} that the thread-safe {@code filter} accepts. */
     public Stream<String> findIds(IdentifierColumn column, boolean isEnrolled, Predicate<String> filter) {
         return column.findIds(table, filter, index -> getFinalRegion(index).isEmpty() != isEnrolled);
+    }
+
+    /** Returns those of {@code devices} that are or were behind a connector whose equipment keeps a curtailment by itself. */
+    public RoaringBitmap filterEquipment(RoaringBitmap devices) {
+        return RoaringBitmap.or(
+                table.filterByFlag(DeviceField.EXPIRY_ENFORCER, devices, /* isSet= */ true),
+                table.filterByFlag(DeviceField.FORMER_CONNECTOR, devices, /* isSet= */ true));
+    }
+
+    /** Returns the members of each vendor's group that has one of {@code devices}, removed ones included. */
+    public List<RoaringBitmap> listVendorGroups(RoaringBitmap devices) {
+        return Lists.transform(
+                records.listVendorGroups(devices), part -> records.getUnits().findGroupDevices(part.first()));
     }
 
     public String getHomeId(int index) {

@@ -247,6 +247,10 @@ final class DeviceTransfers {
                             .toCellCopy(region)
                             .list()));
         }
+        formerRegions.shareVendorGroups(
+                requestId,
+                directory.findDevices(
+                        Lists.transform(records, record -> record.getDevice().getDeviceId())));
         outbox.addItem(region, requestId, OutboxItem.newBuilder().setAdoption(adoption));
     }
 

@@ -70,7 +70,9 @@ final class Enrollment {
                 continue;
             }
             boolean isRemovalReplaced = finalRegion.isEmpty() && !directory.isRemoved(index);
-            if (isRemovalReplaced || !MeterRange.fromRecord(earlier).equals(MeterRange.fromRecord(merged))) {
+            if (isRemovalReplaced
+                    || formerRegions.changesVendorGroup(earlier, merged)
+                    || !MeterRange.fromRecord(earlier).equals(MeterRange.fromRecord(merged))) {
                 outdatedInFormerRegions.add(index);
             }
             earlierRecords.put(index, earlier);
@@ -90,6 +92,7 @@ final class Enrollment {
             }
         }
         preserveEarlierRecords(earlierRecords);
+        formerRegions.shareVendorGroups(batch.getRequestId(), enrolled);
         outbox.addEnrollment(region, batch.getRequestId(), enrolled);
         transfers.enrollRemovedDevices(region, batch.getRequestId(), returning);
         formerRegions.updateReleasingAndFormerRegions(batch.getRequestId(), outdatedInFormerRegions);

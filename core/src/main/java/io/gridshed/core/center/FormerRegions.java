@@ -2,8 +2,11 @@ package io.gridshed.core.center;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.DeviceGroup;
+import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.format.StateVersion;
+import io.gridshed.core.region.proto.DeviceRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,11 +18,13 @@ import org.roaringbitmap.RoaringBitmap;
 final class FormerRegions {
     private final DeviceDirectory directory;
     private final Outbox outbox;
+    private final StateVersion version;
 
-    /** By region: every device that was ever released from it. */
+    /** By region: every device that was ever released from it, or that it knows as a member of a vendor's group. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
-    FormerRegions(DeviceDirectory directory, Outbox outbox) {
+    FormerRegions(DeviceDirectory directory, Outbox outbox, StateVersion version) {
+        this.version = version;
         this.directory = directory;
         this.outbox = outbox;
     }
@@ -65,6 +70,42 @@ final class FormerRegions {
                 Bitmaps.filterBitmap(
                         RoaringBitmap.and(departed, devices),
                         index -> !directory.getFinalRegion(index).equals(region))));
+    }
+
+    /**
+     * Tells each region with a member of a vendor's group of {@code devices} of the members elsewhere, which its commands would reach too.
+     * Call it before a region gets a member, so that it never takes a part of a group for the whole.
+     */
+    void shareVendorGroups(String requestId, RoaringBitmap devices) {
+        if (version.isVersion5()) {
+            return;
+        }
+        Map<String, RoaringBitmap> foreignByRegion = new TreeMap<>();
+        for (RoaringBitmap members : directory.listVendorGroups(devices)) {
+            members.stream()
+                    .filter(index -> directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED)
+                    .mapToObj(directory::getRegion)
+                    .distinct()
+                    .forEach(region -> foreignByRegion
+                            .computeIfAbsent(region, _ -> new RoaringBitmap())
+                            .or(Bitmaps.filterBitmap(
+                                    members,
+                                    index -> !directory.getRegion(index).equals(region))));
+        }
+        foreignByRegion.forEach((region, foreign) -> {
+            if (!foreign.isEmpty()) {
+                sendRedirects(region, requestId, foreign);
+                getDepartedDevices(region).or(foreign);
+            }
+        });
+    }
+
+    /** Returns whether a former region needs {@code updated}, because it counts the device among the members of a vendor's group. */
+    boolean changesVendorGroup(DeviceRecord earlier, DeviceRecord updated) {
+        return !version.isVersion5()
+                && (!earlier.getVendorGroup().equals(updated.getVendorGroup())
+                        || (!updated.getVendorGroup().isEmpty()
+                                && !earlier.getConnector().equals(updated.getConnector())));
     }
 
     List<DeviceGroup> listDepartedDevices() {

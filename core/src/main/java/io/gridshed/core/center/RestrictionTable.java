@@ -68,6 +68,26 @@ public final class RestrictionTable {
         return findRegions(coverage.findCoveredDevices(restrictionId));
     }
 
+    /** Returns a new bitmap of the devices that the restriction covers, which is empty if it was removed. */
+    public RoaringBitmap findCoveredDevices(String restrictionId) {
+        return coverage.findCoveredDevices(restrictionId);
+    }
+
+    /** Returns a new bitmap of those {@code devices} that a restriction for all events covers. */
+    public RoaringBitmap filterRestrictedDevices(RoaringBitmap devices) {
+        var restricted = new RoaringBitmap();
+        coverage.findRestrictionIds(devices).forEach((index, restrictionId) -> {
+            if (findRestriction(restrictionId)
+                    .orElseThrow()
+                    .getRestriction()
+                    .getEventId()
+                    .isEmpty()) {
+                restricted.add(index);
+            }
+        });
+        return restricted;
+    }
+
     /** Returns the restrictions that cover the device at {@code index} and have not ended, without their lists. */
     public List<Restriction> listDeviceRestrictions(int index, long nowMillis) {
         return coverage.findRestrictionIds(RoaringBitmap.bitmapOf(index)).values().stream()

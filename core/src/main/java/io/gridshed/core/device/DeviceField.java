@@ -43,5 +43,9 @@ public enum DeviceField {
     DELIVERED_KEY_WORD_0,
     DELIVERED_KEY_WORD_1,
     DELIVERED_KEY_WORD_2,
-    DELIVERED_KEY_WORD_3
+    DELIVERED_KEY_WORD_3,
+    /** 1 plus the label of the last connector for equipment that the device has left, or 0. */
+    FORMER_CONNECTOR,
+    /** Until when the equipment may hold a curtailment from a former connector, in unsigned seconds since the Unix epoch, or 0. */
+    FORMER_LEASE_END_SECONDS
 }

@@ -103,6 +103,12 @@ public interface DeviceRegistry {
 
     String getVendorGroup(int deviceIndex);
 
+    /** Returns the last connector for equipment that the device has left, or the empty string. */
+    String getFormerConnector(int deviceIndex);
+
+    /** Returns until when the equipment may hold a curtailment from a former connector. No other connector can confirm its release. */
+    long getFormerLeaseEndMillis(int deviceIndex);
+
     /** Returns the members among {@code devices} of each vendor's group, in an order that is the same on every node. */
     List<RoaringBitmap> listVendorGroups(RoaringBitmap devices);
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,14 +61,16 @@ public final class DeviceTable {
     private final SavedRecords savedRecords;
     private final RosterEntries rosterEntries;
     private final ScopeRecords scopeRecords;
+    private final BooleanSupplier isVersion5;
     private volatile int publishedCount;
 
     public DeviceTable() {
-        this(new MemoryRecordStore());
+        this(new MemoryRecordStore(), () -> false);
     }
 
     /** @param store receives the scopes, rosters and earlier records */
-    public DeviceTable(RecordStore store) {
+    public DeviceTable(RecordStore store, BooleanSupplier isVersion5) {
+        this.isVersion5 = isVersion5;
         scopeRecords = new ScopeRecords(store);
         earlierRecords = new EarlierRecords(store);
         savedRecords = new SavedRecords(store);
@@ -176,7 +179,7 @@ public final class DeviceTable {
                 .toArray());
     }
 
-    private boolean isOwned(int deviceIndex) {
+    boolean isOwned(int deviceIndex) {
         return deviceIndex < publishedCount && getValue(DeviceField.IS_OWNED, deviceIndex) != 0;
     }
 
@@ -190,10 +193,10 @@ public final class DeviceTable {
         return requireNonNull(labelIndexes.get(field)).filterLabelledDevices(devices);
     }
 
-    /** Returns the first owned device whose value in an indexed field is that of {@code deviceIndex}, or else that device. */
-    int findFirstDevice(DeviceField field, int deviceIndex) {
+    /** Returns the first device that passes {@code filter} and has the value of {@code deviceIndex} in an indexed field, or else that device. */
+    int findFirstDevice(DeviceField field, int deviceIndex, IntPredicate filter) {
         return requireNonNull(labelIndexes.get(field))
-                .findFirstDevice(getValue(field, deviceIndex), this::isOwned)
+                .findFirstDevice(getValue(field, deviceIndex), filter)
                 .orElse(deviceIndex);
     }
 
@@ -290,12 +293,26 @@ public final class DeviceTable {
         setName(DeviceField.SUBSTATION, deviceIndex, device.getSubstation());
         setName(DeviceField.FEEDER, deviceIndex, device.getFeeder());
         setName(DeviceField.PROGRAM, deviceIndex, device.getProgram());
+        if (leavesEquipmentConnector(deviceIndex, device)) {
+            setValue(DeviceField.FORMER_CONNECTOR, deviceIndex, getValue(DeviceField.CONNECTOR, deviceIndex));
+        }
         setName(DeviceField.CONNECTOR, deviceIndex, device.getConnector());
         setName(DeviceField.VENDOR_GROUP, deviceIndex, device.getVendorGroup());
         setValue(DeviceField.EXPIRY_ENFORCER, deviceIndex, device.getExpiryEnforcer());
         var comfortLimit = new ComfortLimit(device.getComfortMinimumTenths(), device.getComfortMaximumTenths());
         setValue(DeviceField.COMFORT_LIMIT, deviceIndex, comfortLimit.toPackedInt());
         raiseValue(DeviceField.KEY_GENERATION, deviceIndex, device.getKeyGeneration());
+    }
+
+    /** Returns whether {@code record} takes the device from a connector whose equipment keeps a curtailment by itself. */
+    public boolean leavesEquipmentConnector(int deviceIndex, DeviceRecord record) {
+        return getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex) != ExpiryEnforcer.DEVICE.ordinal()
+                && !getName(DeviceField.CONNECTOR, deviceIndex).equals(record.getConnector())
+                && !isVersion5();
+    }
+
+    boolean isVersion5() {
+        return isVersion5.getAsBoolean();
     }
 
     public long getLastCurtailmentEndMillis(int deviceIndex) {

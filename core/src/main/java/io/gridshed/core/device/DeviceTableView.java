@@ -1,6 +1,5 @@
 package io.gridshed.core.device;
 
-import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EarlierRecord;
 import io.gridshed.core.region.proto.EventSpec;
@@ -158,16 +157,22 @@ public final class DeviceTableView implements DeviceRegistry {
 
     @Override
     public List<RoaringBitmap> listVendorGroups(RoaringBitmap devices) {
-        DeviceTable current = table.get();
-        return List.copyOf(Bitmaps.groupBitmap(
-                        current.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices),
-                        deviceIndex -> current.getValue(DeviceField.VENDOR_GROUP, deviceIndex))
-                .values());
+        return getUnits().divideIntoGroups(devices);
     }
 
     @Override
     public String getVendorGroup(int deviceIndex) {
         return table.get().getName(DeviceField.VENDOR_GROUP, deviceIndex);
+    }
+
+    @Override
+    public String getFormerConnector(int deviceIndex) {
+        return table.get().getName(DeviceField.FORMER_CONNECTOR, deviceIndex);
+    }
+
+    @Override
+    public long getFormerLeaseEndMillis(int deviceIndex) {
+        return 1000 * Integer.toUnsignedLong(getValue(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex));
     }
 
     @Override

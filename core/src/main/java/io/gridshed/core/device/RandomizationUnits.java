@@ -8,10 +8,13 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The sets of devices that an event selects, holds out and releases only together. The owned devices of one
- * {@code vendor_group} are a unit, and any other device is its own. Thread-safe. Each method takes time linear in the
+ * connector's {@code vendor_group} are a unit, and any other device is its own. Thread-safe. Each method takes time linear in the
  * devices of larger units, besides copying its argument.
  */
 public final class RandomizationUnits {
+    /** Above every label's value. */
+    private static final int FIRST_SHARED_NAME_KEY = 1 << 30;
+
     private final DeviceTable table;
     private final SharedHomes homes;
 
@@ -27,9 +30,8 @@ public final class RandomizationUnits {
 
     /** Returns what a device's rank is a hash of: a negative number for a group or a shared home, or else its index. */
     public int getRankKey(int deviceIndex) {
-        int group = table.getValue(DeviceField.VENDOR_GROUP, deviceIndex);
-        if (group != 0) {
-            return Integer.MIN_VALUE + group;
+        if (isGrouped(deviceIndex)) {
+            return Integer.MIN_VALUE + getGroupKey(deviceIndex);
         }
         int homeKey = -homes.getHomeNumber(deviceIndex);
         return homeKey | (deviceIndex & ~(homeKey >> 31));
@@ -41,18 +43,31 @@ public final class RandomizationUnits {
 
     /** Returns the unit's first device, whose stratum and rank the whole unit has. */
     public int findRepresentative(int deviceIndex) {
-        return isGrouped(deviceIndex) ? table.findFirstDevice(DeviceField.VENDOR_GROUP, deviceIndex) : deviceIndex;
+        return isGrouped(deviceIndex)
+                ? table.findFirstDevice(
+                        DeviceField.VENDOR_GROUP,
+                        deviceIndex,
+                        member -> table.isOwned(member) && getNamespace(member) == getNamespace(deviceIndex))
+                : deviceIndex;
     }
 
     /** Returns a new bitmap of a device and the others that have its group, owned or not. */
     public RoaringBitmap findGroupDevices(int deviceIndex) {
-        int connector = table.getValue(DeviceField.CONNECTOR, deviceIndex);
         RoaringBitmap members = Bitmaps.filterBitmap(
                 table.findLabelledDevices(
                         DeviceField.VENDOR_GROUP, List.of(table.getName(DeviceField.VENDOR_GROUP, deviceIndex))),
-                member -> table.getValue(DeviceField.CONNECTOR, member) == connector);
+                member -> getNamespace(member) == getNamespace(deviceIndex));
         members.add(deviceIndex);
         return members;
+    }
+
+    /** Divides the grouped ones of {@code devices} by their groups. */
+    public List<RoaringBitmap> divideIntoGroups(RoaringBitmap devices) {
+        return List.copyOf(Bitmaps.groupBitmap(
+                        table.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices),
+                        deviceIndex -> (long) table.getValue(DeviceField.VENDOR_GROUP, deviceIndex) << Integer.SIZE
+                                | getNamespace(deviceIndex))
+                .values());
     }
 
     /** Returns a new bitmap of the units that are entirely in {@code devices}. */
@@ -99,13 +114,26 @@ public final class RandomizationUnits {
     }
 
     private void forEachGroup(RoaringBitmap devices, Consumer<RoaringBitmap> consumer) {
-        var values = new RoaringBitmap();
-        table.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices)
-                .forEach((int deviceIndex) -> values.add(table.getValue(DeviceField.VENDOR_GROUP, deviceIndex)));
-        values.stream()
-                .mapToObj(value ->
-                        table.findOwnedLabelledDevices(DeviceField.VENDOR_GROUP, RoaringBitmap.bitmapOf(value)))
-                .filter(members -> !members.isEmpty())
-                .forEach(consumer);
+        for (RoaringBitmap part : divideIntoGroups(devices)) {
+            RoaringBitmap members = Bitmaps.filterBitmap(findGroupDevices(part.first()), table::isOwned);
+            if (!members.isEmpty()) {
+                consumer.accept(members);
+            }
+        }
+    }
+
+    /** Returns the value of the group's name or, if an earlier device has that name at another connector, a value from its first member. */
+    private int getGroupKey(int deviceIndex) {
+        int namespace = getNamespace(deviceIndex);
+        return getNamespace(table.findFirstDevice(DeviceField.VENDOR_GROUP, deviceIndex, _ -> true)) == namespace
+                ? table.getValue(DeviceField.VENDOR_GROUP, deviceIndex)
+                : FIRST_SHARED_NAME_KEY
+                        + table.findFirstDevice(
+                                DeviceField.VENDOR_GROUP, deviceIndex, member -> getNamespace(member) == namespace);
+    }
+
+    /** Each vendor names its own groups. Version 5 had one namespace for all. */
+    private int getNamespace(int deviceIndex) {
+        return table.isVersion5() ? 0 : table.getValue(DeviceField.CONNECTOR, deviceIndex);
     }
 }

@@ -60,10 +60,10 @@ record ShedEstimate(
                     - sample.pendingReleaseCount * response.releaseWatts();
             Moments controls = sample.controlPower;
             if (controls.getCount() == 0) {
-                double expectedWatts = sample.curtailedCount * response.additionWatts();
+                double expectedWatts = sample.countPresumedCurtailed() * response.additionWatts();
                 shedWatts += expectedWatts;
                 estimatedWatts += strata.isEstimated(i) ? expectedWatts : 0;
-                silentWatts += Math.min(sample.silentCount, sample.curtailedCount) * response.additionWatts();
+                silentWatts += Math.min(sample.silentCount, sample.countPresumedCurtailed()) * response.additionWatts();
                 variance += expectedWatts * expectedWatts;
                 continue;
             }

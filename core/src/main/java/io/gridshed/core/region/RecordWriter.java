@@ -1,9 +1,11 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.EarlierRecords;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EarlierRecord;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Replaces device records in one entry, without changing whom an event's result pays. */
 final class RecordWriter {
@@ -29,6 +31,13 @@ final class RecordWriter {
             if (!earlier.equals(EarlierRecords.selectResultFields(record))) {
                 saveRecord(deviceIndex, earlier, record);
             }
+        }
+        if (data.devices.leavesEquipmentConnector(deviceIndex, record)) {
+            long endMillis = data.periods
+                    .getLastEndsMillis(RoaringBitmap.bitmapOf(deviceIndex))
+                    .get(deviceIndex);
+            data.devices.raiseValue(
+                    DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex, (int) Math.ceilDiv(endMillis, 1000));
         }
         data.devices.setRecord(deviceIndex, record);
     }

@@ -43,7 +43,7 @@ final class RegionData {
 
     RegionData(RecordStore store) {
         this.store = store;
-        devices = new DeviceTable(store);
+        devices = new DeviceTable(store, version::isVersion5);
         registry = new DeviceTableView(() -> devices);
         events = new EventStore(shadows, store);
         programs = new ProgramStore(devices, new SeasonCounter(devices, events, importedPeriods));

@@ -299,6 +299,17 @@ class TargetHoldTest {
     }
 
     @Test
+    void replacesNoShedOfAStratumThatFallsSilentWithItsControls() {
+        region.enrollDevices(700, 1);
+        region.enrollDevices(300, (device, _) -> device.setDeviceType(DeviceType.WATER_HEATER.ordinal()));
+        region.advanceRound(1000);
+        region.dispatchEvent(region.createSpec("E1", 500, 50));
+        runRounds(4, 1000);
+
+        assertThat(runRounds(18, 700)).allMatch(count -> count <= 510);
+    }
+
+    @Test
     void selectsNoFurtherDeviceForATargetBetweenTwoCounts() {
         enrollDevices(200);
         region.dispatchEvent(region.createSpec("E1", 20, 50).setTargetWatts((long) (20.3 * RATED_WATTS)));

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.RoundEntry;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -71,6 +73,26 @@ class VendorGroupTest {
 
         assertThat(region.isCurtailed(deviceIndex % GROUP_COUNT)).isFalse();
         assertThat(countWholeGroups(getAssignedDevices())).isBetween(10, 11);
+    }
+
+    @Test
+    void keepsAnotherConnectorsGroupsOfTheSameNamesApart() {
+        region.enrollDevices(
+                GROUPED_COUNT,
+                (device, index) -> device.setConnector("bolt").setVendorGroup("g" + index % GROUP_COUNT));
+        region.applyChange(RegistryChange.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("r")
+                        .setKind(RestrictionKind.RESTRICTION_KIND_EXEMPTION)
+                        .addAllDeviceIds(IntStream.range(0, GROUP_COUNT)
+                                .mapToObj(index -> "d" + index)
+                                .toList())));
+        region.advanceRound(2 * GROUPED_COUNT);
+
+        assertThat(region.dispatchEvent(region.createSpec("E1", 300, 50))).isEqualTo(300);
+        assertThat(getAssignedDevices().first()).isGreaterThanOrEqualTo(GROUPED_COUNT);
+        RandomizationUnits units = region.state.getRegistry().getUnits();
+        assertThat(units.getRankKey(GROUPED_COUNT)).isNotEqualTo(units.getRankKey(0));
     }
 
     private RoaringBitmap getAssignedDevices() {

@@ -26,9 +26,12 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
                 deviceIndex < endIndex && page.getProfilesCount() + page.getDepartedProfilesCount() < MAX_PAGE_SIZE;
                 deviceIndex++) {
             if (!registry.getConnector(deviceIndex).equals(connectorName)) {
-                continue;
-            }
-            if (registry.isOwned(deviceIndex)) {
+                long leaseEndMillis = registry.getFormerLeaseEndMillis(deviceIndex);
+                if (leaseEndMillis != 0
+                        && registry.getFormerConnector(deviceIndex).equals(connectorName)) {
+                    addDeparture(page, deviceIndex, leaseEndMillis, /* hasReadings= */ false);
+                }
+            } else if (registry.isOwned(deviceIndex)) {
                 page.addProfiles(createProfile(deviceIndex));
             } else if (registry.getOwnershipPeriods(deviceIndex).isClosed()) {
                 addDeparture(

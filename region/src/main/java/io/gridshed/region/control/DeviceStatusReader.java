@@ -2,6 +2,7 @@ package io.gridshed.region.control;
 
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.DeviceObservation;
@@ -61,6 +62,10 @@ public final class DeviceStatusReader {
                 .setExpiresAtMillis(desired.expiresAtMillis())
                 .setIsConfirmed(isConfirmed(deviceIndex, observation, desired, nowMillis))
                 .setLastHeardMillis(observation.getHeardMillis())
+                .setExclusion(
+                        registry.getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
+                                ? ""
+                                : observation.getExclusion())
                 .setIsOptedOutLocally(state.isOptedOutLocally(deviceIndex))
                 .addAllRestrictions(state.findRestrictions(deviceIndex))
                 .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))

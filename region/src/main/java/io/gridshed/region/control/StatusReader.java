@@ -200,9 +200,6 @@ public final class StatusReader {
 
     /** Returns whether equipment of the restriction may still hold or apply a curtailment. */
     boolean hasUnreleasedEquipment(String restrictionId) {
-        return new EquipmentReleases(state, observations, control)
-                        .findUnreleased(restrictionId)
-                        .getDeviceCount()
-                > 0;
+        return new EquipmentReleases(state, observations, control).hasUnreleased(restrictionId);
     }
 }

@@ -7,7 +7,6 @@ import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.FinishRebuild;
@@ -17,6 +16,8 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.gateway.shard.ControlReplica;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +25,7 @@ class EquipmentReleasesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
 
     private final RegionStateMachine state = new RegionStateMachine();
+    private final DeviceObservations observations = new DeviceObservations();
 
     @ParameterizedTest
     @CsvSource({"false, 0, 0", "true, 14, 1", "true, 20, 0"})
@@ -35,14 +37,56 @@ class EquipmentReleasesTest {
             applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
         }
 
-        assertThat(countUnreleased("r1", elapsedMinutes)).isEqualTo(expectedCount);
+        assertThat(createReleases(elapsedMinutes).hasUnreleased("r1")).isEqualTo(expectedCount > 0);
     }
 
     @ParameterizedTest
-    @CsvSource({"true, r1, 1, 1", "false, r1, 1, 1", "false, '', 1, 1", "false, r1, 20, 0"})
+    @CsvSource({"true, 1, true", "false, 1, true", "false, 20, false"})
     void countsAMovedChargerUntilItsLeaseHasExpired(
-            boolean isExemptBeforeMove, String restrictionId, int elapsedMinutes, int expectedCount) {
+            boolean isExemptBeforeMove, int elapsedMinutes, boolean isExpected) {
+        curtailCharger("");
+        if (isExemptBeforeMove) {
+            addExemption(Restriction.newBuilder().addDeviceIds("charger"));
+        }
+        applyChange(RegistryChange.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("charger").setDestinationRegion("south")));
+        assertThat(isUnreleased("charger", elapsedMinutes)).isEqualTo(isExpected);
+        if (!isExemptBeforeMove) {
+            addExemption(Restriction.newBuilder().addUnownedDeviceIds("charger"));
+        }
+
+        assertThat(createReleases(elapsedMinutes).hasUnreleased("r1")).isEqualTo(isExpected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', DEVICE, 1, true", "other, VENDOR, 1, true", "other, VENDOR, 20, false"})
+    void takesNoOtherConnectorsWordForTheRelease(
+            String connector, ExpiryEnforcer enforcer, int elapsedMinutes, boolean isExpected) {
+        curtailCharger("");
+        enrollDevice("charger", connector, enforcer, "");
+        confirmCommand();
+
+        assertThat(isUnreleased("charger", elapsedMinutes)).isEqualTo(isExpected);
+    }
+
+    @Test
+    void countsAnExemptDeviceThatJoinsACurtailedGroupUntilTheGroupIsReleased() {
+        curtailCharger("g");
+        confirmCommand();
+        enrollDevice("joined", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
+        assertThat(isUnreleased("joined", 1)).isTrue();
+
+        addExemption(Restriction.newBuilder().addDeviceIds("charger"));
+        assertThat(isUnreleased("joined", 1)).isTrue();
+
+        confirmCommand();
+        assertThat(isUnreleased("joined", 1)).isFalse();
+    }
+
+    private void curtailCharger(String vendorGroup) {
         enrollCharger(/* isRebuild= */ false);
+        enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, vendorGroup);
         state.applyEntry(
                 state.getAppliedIndex() + 1,
                 RegionStateMachine.createEntry(START_MILLIS)
@@ -53,17 +97,10 @@ class EquipmentReleasesTest {
                 RegionStateMachine.createEntry(START_MILLIS)
                         .setRound(ControlMessages.createFirstRound("peak", 0))
                         .build());
-        if (isExemptBeforeMove) {
-            addExemption(Restriction.newBuilder().addDeviceIds("charger"));
-        }
-        applyChange(RegistryChange.newBuilder()
-                .setReleaseDevices(
-                        ReleaseDevices.newBuilder().addDeviceIds("charger").setDestinationRegion("south")));
-        if (!isExemptBeforeMove) {
-            addExemption(Restriction.newBuilder().addUnownedDeviceIds("charger"));
-        }
+    }
 
-        assertThat(countUnreleased(restrictionId, elapsedMinutes)).isEqualTo(expectedCount);
+    private void confirmCommand() {
+        observations.recordConfirmation(0, state.getShadows().getIndex(0));
     }
 
     private void enrollCharger(boolean isRebuild) {
@@ -74,13 +111,18 @@ class EquipmentReleasesTest {
                         .build());
         applyChange(RegistryChange.newBuilder()
                 .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(2).setIsRebuild(isRebuild)));
+        enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, "");
+    }
+
+    private void enrollDevice(String deviceId, String connector, ExpiryEnforcer enforcer, String vendorGroup) {
         var enrollment = EnrollDevices.newBuilder();
         enrollment
                 .addDevicesBuilder()
-                .setDeviceId("charger")
+                .setDeviceId(deviceId)
+                .setVendorGroup(vendorGroup)
                 .setRatedWatts(7000)
-                .setConnector("ocpp")
-                .setExpiryEnforcer(ExpiryEnforcer.EQUIPMENT.ordinal());
+                .setConnector(connector)
+                .setExpiryEnforcer(enforcer.ordinal());
         applyChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
     }
 
@@ -90,17 +132,20 @@ class EquipmentReleasesTest {
                         subjects.setRestrictionId("r1").setKind(RestrictionKind.RESTRICTION_KIND_EXEMPTION)));
     }
 
-    private int countUnreleased(String restrictionId, int elapsedMinutes) {
+    private boolean isUnreleased(String deviceId, int elapsedMinutes) {
+        EquipmentReleases releases = createReleases(elapsedMinutes);
+        return !releases.filterUnreleased(releases.findDevices(List.of(deviceId)), "")
+                .isEmpty();
+    }
+
+    private EquipmentReleases createReleases(int elapsedMinutes) {
         ControlReplica control = Reflection.newProxy(
                 ControlReplica.class,
                 (_, method, _) -> method.getName().equals("isClockValid")
                         ? (Object) true
                         : (Object) (START_MILLIS + elapsedMinutes * 60_000L));
-        RegionObservations unconfirmed =
-                PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
-        return new EquipmentReleases(state, unconfirmed, control)
-                .findUnreleased(restrictionId)
-                .getDeviceCount();
+        return new EquipmentReleases(
+                state, PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT), control);
     }
 
     private void applyChange(RegistryChange.Builder change) {

@@ -69,9 +69,11 @@ final class HttpConnections implements Connection.Listener {
 
     /** Protects the connection of an authenticated request. Without room for it, it serves only this request. */
     void startRequest(Context exchange, Route route) {
-        if (!budget.tryActivate(
-                getSocketEndPoint(exchange),
-                route.requiredPermission() == Permission.DISPATCH_EVENTS ? 1 : UNRESERVED_FRACTION)) {
+        startRequest(exchange, route.requiredPermission() == Permission.DISPATCH_EVENTS ? 1 : UNRESERVED_FRACTION);
+    }
+
+    void startRequest(Context exchange, double budgetFraction) {
+        if (!budget.tryActivate(getSocketEndPoint(exchange), budgetFraction)) {
             exchange.header("Connection", "close");
         }
     }

@@ -278,7 +278,8 @@ public final class RegionViews {
                         .toList(),
                 status.getFormerRegionsList(),
                 toInstant(status.getIsOwned() ? status.getOwnershipStartMillis() : 0),
-                status.hasCurtailment() ? describeCurtailment(status.getCurtailment()) : null);
+                status.hasCurtailment() ? describeCurtailment(status.getCurtailment()) : null,
+                Strings.emptyToNull(status.getExclusion()));
     }
 
     private static DeviceDetails.Curtailment describeCurtailment(DeviceCurtailment curtailment) {

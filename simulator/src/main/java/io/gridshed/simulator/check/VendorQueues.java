@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import io.gridshed.client.config.ConnectorConfig;
-import io.gridshed.protocol.message.Command;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class VendorQueues {
     /** The adapter's timeout of 5 s, plus the 30 s in which a vendor may still process the request. */
     private static final long REQUEST_LIFETIME_MICROS = 35 * RunFacts.MICROS_PER_SECOND;
-
-    private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
 
     private final RunFacts facts;
     private final @Nullable DeviceLogRow[] lastRows;
@@ -59,13 +56,13 @@ final class VendorQueues {
 
     /**
      * Returns until when the vendor may accept a curtailment whose cancel was acknowledged at {@code cancelMicros}. Only a
-     * process that was paused while it could still write one extends that time.
+     * process that was paused before then, perhaps between its last check and its write, extends that time.
      */
     long findAcceptanceDeadline(int device, long cancelMicros) {
         long lastWriteMicros = facts.faults.findEndOfPause(
                 facts.devices.getRegions(device),
                 facts.devices.getAttributes(device).getConnectorName(),
-                cancelMicros + DELIVERY_WINDOW_MICROS);
+                cancelMicros);
         return LongMath.saturatedAdd(lastWriteMicros, REQUEST_LIFETIME_MICROS);
     }
 

@@ -71,10 +71,10 @@ class VendorPromisesTest {
                 .addRow(210, "v1", TRANSMITTED, createCurtailment(11, 700))
                 .addRow(211, "v1", TRANSMITTED, createRelease(12))
                 .assertViolates("a curtailment after the cancel", Promise.P4);
-        createLateCurtailment(ServerStep.PAUSE, 105, ServerStep.RESUME).assertKeeps(Promise.P4);
-        createLateCurtailment(ServerStep.PAUSE, 115, ServerStep.RESUME)
+        createLateCurtailment(ServerStep.PAUSE, 99, ServerStep.RESUME).assertKeeps(Promise.P4);
+        createLateCurtailment(ServerStep.PAUSE, 105, ServerStep.RESUME)
                 .assertViolates("a curtailment after the cancel", Promise.P4);
-        createLateCurtailment(ServerStep.CUT_POWER, 105, ServerStep.RESTART)
+        createLateCurtailment(ServerStep.CUT_POWER, 99, ServerStep.RESTART)
                 .assertViolates("a curtailment after the cancel", Promise.P4);
     }
 
@@ -82,8 +82,8 @@ class VendorPromisesTest {
     void findsACurtailmentThatWasSentAfterTheCancel() {
         createHistory()
                 .cancelEvent(100, ALL_REGIONS)
-                .addRow(150, "v1", TRANSMITTED, createCurtailment(11, 700))
-                .addRow(151, "v1", TRANSMITTED, createRelease(12))
+                .addRow(140, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .addRow(141, "v1", TRANSMITTED, createRelease(12))
                 .assertViolates("a curtailment after the cancel", Promise.P4);
     }
 

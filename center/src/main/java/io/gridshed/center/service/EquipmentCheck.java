@@ -1,0 +1,162 @@
+package io.gridshed.center.service;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Ints;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.OwnershipEnds;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.region.proto.UnreleasedEquipment;
+import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the regions that still owe a restricted charger or vendor's device its release. A region owes it until the equipment has confirmed
+ * it or the lease has expired, also after the device has moved, was removed or has changed its connector.
+ */
+record EquipmentCheck(ConnectorService connectors) {
+    /** For one message, and for one hold of the state's lock. */
+    private static final int MAX_PART_SIZE = 10_000;
+
+    /** Returns {@code response} with each region pending that owes a release to equipment of its exemption. */
+    OperationResponse checkExemption(OperationResponse response, String eventId) {
+        RoaringBitmap equipment = findEquipment(requireNonNull(response.exemptionId()));
+        return response.withUnreleasedEquipment(listUnreleasedRegions(equipment, eventId, response.pendingRegions()));
+    }
+
+    /** Returns those of {@code devices} that are equipment, and that a restriction for all events covers. */
+    RoaringBitmap filterRestrictedEquipment(RoaringBitmap devices) {
+        var restricted = new RoaringBitmap();
+        for (List<Integer> part : Iterables.partition(getDirectory().filterEquipment(devices), MAX_PART_SIZE)) {
+            RoaringBitmap members = RoaringBitmap.bitmapOf(Ints.toArray(part));
+            restricted.or(getReplica()
+                    .<RoaringBitmap>readState(state -> state.getRestrictions().filterRestrictedDevices(members)));
+        }
+        return restricted;
+    }
+
+    /** Returns the regions, apart from {@code skippedRegions}, that owe {@code equipment} a release or do not answer. */
+    List<String> listUnreleasedRegions(RoaringBitmap equipment, String eventId, List<String> skippedRegions) {
+        Map<String, RoaringBitmap> devicesByRegion = groupByRegion(equipment);
+        skippedRegions.forEach(devicesByRegion::remove);
+        return devicesByRegion.entrySet().stream()
+                .filter(entry -> fetchUnreleased(entry.getKey(), entry.getValue(), eventId)
+                        .map(unreleased -> !unreleased.isEmpty())
+                        .orElse(true))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns, by restriction, the regions that answer that they owe its equipment a release. */
+    SetMultimap<String, String> findUnreleasedRegions(List<Restriction> restrictions) {
+        SetMultimap<String, String> regionsById =
+                MultimapBuilder.hashKeys().treeSetValues().build();
+        restrictions.stream()
+                .collect(Collectors.groupingBy(
+                        Restriction::getEventId, Collectors.mapping(Restriction::getRestrictionId, Collectors.toSet())))
+                .forEach((eventId, restrictionIds) -> addUnreleasedRegions(restrictionIds, eventId, regionsById));
+        return regionsById;
+    }
+
+    private void addUnreleasedRegions(
+            Set<String> restrictionIds, String eventId, SetMultimap<String, String> regionsById) {
+        Map<String, RoaringBitmap> equipmentById = Maps.toMap(restrictionIds, this::findEquipment);
+        groupByRegion(RoaringBitmap.or(equipmentById.values().iterator())).forEach((region, devices) -> {
+            RoaringBitmap unreleased = fetchUnreleased(region, devices, eventId).orElseGet(RoaringBitmap::new);
+            equipmentById.forEach((restrictionId, equipment) -> {
+                if (RoaringBitmap.intersects(equipment, unreleased)) {
+                    regionsById.put(restrictionId, region);
+                }
+            });
+        });
+    }
+
+    private RoaringBitmap findEquipment(String restrictionId) {
+        return getDirectory()
+                .filterEquipment(
+                        getReplica().readState(state -> state.getRestrictions().findCoveredDevices(restrictionId)));
+    }
+
+    /** Returns, by region, those of {@code equipment} that a lease of that region may curtail. */
+    private Map<String, RoaringBitmap> groupByRegion(RoaringBitmap equipment) {
+        DeviceDirectory directory = getDirectory();
+        long minEndMillis = getReplica().getEarliestEpochMillis()
+                - ControlTiming.MAX_LEASE.toMillis()
+                - OwnershipEnds.SKEW_MARGIN_MILLIS;
+        Map<String, RoaringBitmap> devicesByRegion = new TreeMap<>();
+        for (int index : equipment) {
+            for (String region : listRecentRegions(directory.getOwnershipPeriods(index), minEndMillis)) {
+                devicesByRegion
+                        .computeIfAbsent(region, _ -> new RoaringBitmap())
+                        .add(index);
+            }
+        }
+        for (RoaringBitmap members : directory.listVendorGroups(equipment)) {
+            members.stream()
+                    .mapToObj(index -> listRecentRegions(directory.getOwnershipPeriods(index), minEndMillis))
+                    .flatMap(List::stream)
+                    .distinct()
+                    .forEach(region -> devicesByRegion
+                            .computeIfAbsent(region, _ -> new RoaringBitmap())
+                            .or(RoaringBitmap.and(members, equipment)));
+        }
+        return devicesByRegion;
+    }
+
+    /** Returns the regions whose ownership has lasted beyond {@code minEndMillis}. */
+    private static List<String> listRecentRegions(OwnershipPeriods periods, long minEndMillis) {
+        List<String> regions = new ArrayList<>();
+        long endMillis = periods.isClosed() ? periods.getEndMillis() : Long.MAX_VALUE;
+        for (var period : periods.list().getPeriodsList().reversed()) {
+            if (endMillis > minEndMillis) {
+                regions.add(period.getRegion());
+            }
+            endMillis = period.getStartMillis();
+        }
+        return regions;
+    }
+
+    /** Returns nothing if the region does not answer. */
+    private Optional<RoaringBitmap> fetchUnreleased(String region, RoaringBitmap devices, String eventId) {
+        DeviceDirectory directory = getDirectory();
+        var unreleased = new RoaringBitmap();
+        for (List<Integer> part : Iterables.partition(devices, MAX_PART_SIZE)) {
+            var request = UnreleasedEquipmentRequest.newBuilder()
+                    .addAllDeviceIds(Iterables.transform(part, directory::getDeviceId))
+                    .setEventId(eventId)
+                    .build();
+            UnreleasedEquipment answer = connectors
+                    .callRegions(List.of(region), stub -> stub.findUnreleasedEquipment(request))
+                    .get(region);
+            if (answer == null) {
+                return Optional.empty();
+            }
+            unreleased.or(directory.findDevices(answer.getDeviceIdsList()));
+        }
+        return Optional.of(unreleased);
+    }
+
+    private CenterReplica getReplica() {
+        return connectors.replica();
+    }
+
+    private DeviceDirectory getDirectory() {
+        return getReplica().readState(CenterState::getDirectory);
+    }
+}

@@ -1,0 +1,118 @@
+package io.gridshed.core.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A region that has a member of a vendor's group knows all of its members, wherever they are. */
+class DividedGroupTest {
+    private static final int DEVICE_COUNT = 8;
+
+    private final CenterFixture center = new CenterFixture();
+
+    @Test
+    void tellsTheDestinationOfTheOtherMembersBeforeItGetsOne() {
+        IntStream.range(0, 3).forEach(index -> importDevice("d" + index, "north", "acme", "g"));
+        center.deliverAllItems();
+        releaseDevice("d0", "south");
+        center.deliverNextItem("north");
+
+        while (!center.findOwners("d0").contains("south")) {
+            assertThat(center.deliverNextItem("south")).isTrue();
+        }
+
+        assertThat(listKnownMembers("south", "d0")).containsExactlyInAnyOrder("d0", "d1", "d2");
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void keepsEveryRegionsMembersEqualToTheDirectorys(long seed) {
+        var random = new Random(seed);
+        center.archiveCenter();
+        for (int step = 0; step < 60; step++) {
+            String deviceId = "d" + random.nextInt(DEVICE_COUNT);
+            String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
+            center.nowMillis += 60_000;
+            switch (random.nextInt(16)) {
+                case 0, 1, 2 -> releaseDevice(deviceId, region);
+                case 3 -> releaseDevice(deviceId, "");
+                case 4 -> center.rebuildCell(region);
+                case 5 -> center.restoreCenter();
+                case 6, 7 -> center.deliverNextItem(region);
+                case 8, 9 -> checkMembers();
+                default ->
+                    importDevice(
+                            deviceId,
+                            region,
+                            random.nextInt(4) == 0 ? "bolt" : "acme",
+                            List.of("", "g", "h").get(random.nextInt(3)));
+            }
+        }
+        checkMembers();
+    }
+
+    static LongStream streamSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("gridshed.seedCount", 50));
+    }
+
+    private void checkMembers() {
+        center.deliverAllItems();
+        DeviceDirectory directory = center.state.getDirectory();
+        for (int index = 0; index < directory.getDeviceCount(); index++) {
+            var device = directory.getRecord(index);
+            if (!directory.isRemoved(index) && !device.getVendorGroup().isEmpty()) {
+                assertThat(listKnownMembers(directory.getRegion(index), device.getDeviceId()))
+                        .as("members of the group of device_id=%s", device.getDeviceId())
+                        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, directory.getDeviceCount())
+                                .mapToObj(directory::getRecord)
+                                .filter(other -> other.getVendorGroup().equals(device.getVendorGroup())
+                                        && other.getConnector().equals(device.getConnector()))
+                                .map(other -> other.getDeviceId())
+                                .toList());
+            }
+        }
+    }
+
+    private List<String> listKnownMembers(String region, String deviceId) {
+        DeviceRegistry registry = center.getCell(region).getRegistry();
+        return registry.getUnits().findGroupDevices(registry.findDeviceIndex(deviceId)).stream()
+                .mapToObj(registry::getDeviceId)
+                .toList();
+    }
+
+    /** An enrolled device stays in its region. */
+    private void importDevice(String deviceId, String newRegion, String connector, String vendorGroup) {
+        DeviceDirectory directory = center.state.getDirectory();
+        int index = directory.findDeviceIndex(deviceId);
+        DeviceBatch.Builder batch = DeviceBatch.newBuilder()
+                .setRegion(
+                        index < 0 || directory.getFinalRegion(index).isEmpty()
+                                ? newRegion
+                                : directory.getFinalRegion(index));
+        batch.addDevicesBuilder()
+                .setDeviceId(deviceId)
+                .setRatedWatts(1000)
+                .setConnector(connector)
+                .setExpiryEnforcer(ExpiryEnforcer.VENDOR.ordinal())
+                .setVendorGroup(vendorGroup);
+        center.applyEntry(CenterEntry.newBuilder().setImportDevices(batch));
+    }
+
+    private void releaseDevice(String deviceId, String destination) {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+    }
+}
