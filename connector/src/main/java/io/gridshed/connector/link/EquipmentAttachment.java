@@ -207,7 +207,10 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
 
     @Override
     public void detachDevice() {
-        context.thread().submitTask(this::endAttachment);
+        context.thread().submitTask(() -> {
+            endAttachment();
+            failFirstSync();
+        });
     }
 
     /** Fails while the device is between two regions, neither of which has vouched for its state. */
@@ -302,6 +305,7 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     void handleRemoval(boolean isRefused) {
         context.thread().submitTask(() -> listener.handleRemoval(this));
         removalListener.run();
+        failFirstSync();
     }
 
     @Override
@@ -309,6 +313,11 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
         if (hasConnection) {
             context.thread().submitTask(() -> listener.handleHandover(this));
         }
+    }
+
+    private void failFirstSync() {
+        firstSync.completeExceptionally(new CellUnavailableException(
+                "The attachment of device_id=" + profile.deviceId() + " has ended before its first sync"));
     }
 
     private void requestRefresh() {

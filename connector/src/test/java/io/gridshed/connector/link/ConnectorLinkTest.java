@@ -8,6 +8,7 @@ import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.gateway.link.LinkStream;
@@ -250,6 +251,16 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
         runFor(60_000);
 
         assertThat(device.findLastDirective().orElseThrow().isCurtailment()).isEqualTo(isConfirmed);
+    }
+
+    @Test
+    void failsAMergeOfADeviceThatIsRefusedAtItsFirstSync() {
+        CompletableFuture<RegisterSet> merge = device.mergeRegisters(RegisterSet.EMPTY);
+
+        syncResponse = DeviceResponse.newBuilder().setFailure(LinkFailure.LINK_FAILURE_REFUSED);
+        runFor(1000);
+
+        assertThat(merge).isCompletedExceptionally();
     }
 
     @Test
