@@ -10,7 +10,7 @@ and some firmware ignores it. Meters report running totals, and a charger delete
 1. A profile is written only on an idle connection, from the directive as read at that write. A directive is confirmed only by the result of its own call.
 2. On any clock that passed verification, a profile ends before its lease.
 3. No profile replaces or [raises](charger-profile-purpose.md) another party's limit. A charger gets 0 A only after a profile has expired on it or its model.
-4. Each reading is the difference of two stored registers, and a boundary's first aligned register is final. Any other is flagged as an estimate. A boundary's sample is answered only when it is stored.
+4. Each reading is the difference of two stored registers, and a boundary's first aligned register is final. Any other is flagged as an estimate. A sample is [answered only when what it proves is stored](bugs/charger-samples-acknowledged-and-lost.md).
 
 ## Decisions
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @EnumSource(OcppVersion.class)
@@ -121,6 +122,22 @@ class ForeignLimitsTest {
 
         assertThat(charger.listSentLimits()).allMatch(limitWatts -> limitWatts <= defaultWatts);
         assertThat(charger.readPowerWatts()).isEqualTo(defaultWatts);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a composite schedule, a default that falls later cannot be seen",
+            withExceptions = AssertionError.class)
+    void raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule() {
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        charger.firmware.installProfile(
+                new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0),
+                new StoredProfile(null, 0, fixture.nowMillis + 100_000, fixture.nowMillis + 200_000));
+
+        charger.sendCurtailment(2400, 600);
+        fixture.advanceSeconds(150);
+
+        assertThat(charger.readPowerWatts()).isZero();
     }
 
     private static StoredProfile createPermanentProfile(int limitWatts) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScriptedChargerTest {
     private static final long INTERVAL_MILLIS = 300_000;
@@ -132,6 +133,33 @@ class ScriptedChargerTest {
 
         assertThat(charger.link.isAvailable()).as("no further request").isTrue();
         assertThat(charger.device.readings).hasSize(2 * chargeCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A register of the whole charger is only in memory until one of the outlet vouches for it",
+            withExceptions = AssertionError.class)
+    void storesTheWholeChargersFirstSampleBeforeItIsAcknowledged() {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.sendCall(
+                "MeterValues",
+                "{\"connectorId\":0,\"meterValue\":[%s]}"
+                        .formatted(formatSample(START_MILLIS - INTERVAL_MILLIS, 1000, "Sample.Clock")));
+
+        charger.reconnectCharger();
+        sendSample(charger, START_MILLIS, 1600, "Sample.Clock");
+
+        assertThat(charger.device.readings).extracting(Reading::energyWattHours).containsExactly(600);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a local list, neither the charger nor the connector knows the owner's tags",
+            withExceptions = AssertionError.class)
+    void refusesAStrangerAtAChargerWithoutALocalList() {
+        JsonNode result = new ScriptedCharger(OcppVersion.V1_6).sendCall("Authorize", "{\"idTag\":\"stranger\"}");
+
+        assertThat(result.findPath("status").asText()).isEqualTo("Invalid");
     }
 
     private static void sendSample(ScriptedCharger charger, long timeMillis, long wattHours, String context) {
