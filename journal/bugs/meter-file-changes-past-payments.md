@@ -29,3 +29,4 @@ The changed rows of registered meters are held in the heap until the end of the 
 ## Tests
 
 `PremisesMetersTest`: `refusesANewMeterWithoutAStartInAHomeThatHasOne`, `correctsTheDateOfAMove`, `reportsAStartThatDoesNotTakeEffect`, `reportsAnExchangeOfMetersWithEqualDatesUntilItHasATime` and `refusesAnIdentifierThatLostItsLeadingZeros`.
+`MeterFileParserTest` repeats an interrupted import.

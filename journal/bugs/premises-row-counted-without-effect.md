@@ -19,6 +19,7 @@ Invariant: a reading is counted only if all of it is part of its register's ener
 - An empty export beside an import is 0, and a lone `import_kwh` column is the import channel.
 
 Ranking every missing value by its revision would have been one line, but changes what old indexes read. Letting a correction's empty cells withdraw would erase the day around the one cell of a wide correction, so only marked values do.
+The first version accepted a file that only withdraws values of an unknown meter without a word; that meter is now listed.
 
 ## Cost
 

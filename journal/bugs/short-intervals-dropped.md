@@ -27,3 +27,6 @@ Temporary disk of about 20 bytes and the meter's identifier per short value, and
 
 `PremisesMetersTest`: `sumsShortIntervalsInAnyOrderByTheirNewestRevision` counted 25,977 readings instead of 40,000 before the fix, and `namesEachShortIntervalThatDoesNotCount` failed too.
 `sumsShortValuesAndReportsIncompleteSumsAsMissing` expected exit status 0 for five dropped values, and now expects 1. The finder's four scripts pass.
+
+A day of 5-minute rows of 500,000 meters, sorted by time, has 144M rows and 5.3 GB. With a heap of 2 GB per node, one center node and one region node, it imported in 166 s in one run on 8 shared cores.
+All 48M quarter hours were counted, their total was exact, and so were the series of 200 random meters.

@@ -101,7 +101,9 @@ final class MeterEncoder {
             totals.wattHoursByChannel[header.getSeriesCode() % Channel.COUNT] += wattHours;
             MeterPeriod period = findPeriod(startSeconds * 1000);
             if (period == null) {
-                if (quality != ValueStatus.MISSING) {
+                totals.unownedCount += quality == ValueStatus.MISSING ? 0 : 1;
+                // A file may pad a day with missing values beyond its meter's period.
+                if (quality != ValueStatus.MISSING || periods.isEmpty()) {
                     reportUnowned(lineNumber, startSeconds);
                 }
                 return;
@@ -180,7 +182,6 @@ final class MeterEncoder {
         }
 
         private void reportUnowned(long lineNumber, long startSeconds) {
-            totals.unownedCount++;
             if (!hasProblem) {
                 hasProblem = true;
                 totals.addProblem(() -> "%s, from line %d: %s='%s' has %s at %s"

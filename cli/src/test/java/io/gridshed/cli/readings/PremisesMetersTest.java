@@ -296,6 +296,10 @@ class PremisesMetersTest {
         assertThat(report.at("/premises/revised_count").asInt()).isOne();
         assertThat(listNetValues("withdrawn")).containsExactly(2, 3, 4);
 
+        assertThat(cluster.runCli("readings import", writeReadings("misspelled,@1,900,,invalid,3"))
+                        .out())
+                .contains("meter_id='misspelled' has no period");
+
         cluster.runForJson("readings correct --reason spike", writeReadings("w,@1,900,,invalid", "w,@2,900,,A"));
         cluster.runForJson("readings import", writeReadings("w,@0,900,1,A,2", "w,@1,900,2,A,9"));
         assertThat(listNetValues("withdrawn")).containsExactly(3, 4);
