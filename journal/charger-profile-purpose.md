@@ -35,6 +35,13 @@ All were judged by reasoning.
 - A charger that does not answer the mandatory `GetCompositeSchedule` remains a candidate, because the example charger of earlier releases is one. Its present draw bounds our limit. A default schedule that falls during the lease cannot be seen, and is exceeded. Nor can a default of 0 A after our pause be told from a charger that is stuck, which we resume.
 - A `TxProfile` of an earlier CSMS can exist during the one transaction in which the charger changes its CSMS.
 
+## Runs
+
+All were on one heavily shared machine, once each.
+
+- The dispatch of `scenarios/charger-faults.yaml`, with 6 A and a connector killed in its first second: p50 0.46 s and p95 6.1 s before, 1.16 s and 12.6 s after. The kill found 1,352 and 551 of about 1,860 chargers commanded, and its chargers make the tail in both.
+- The whole scenario after the change: no violation, and 881.9 kWh verified of a true 871.7.
+
 ## What failed
 
 The first version restricted a higher limit by a schedule that still showed our own 0 A. It wrote a profile that began when the old one ended, and only a second query corrected that.
