@@ -43,6 +43,7 @@ The lists below have every entry, by subject.
 
 ## Selection and control
 
+- [What an amend may change](amend-invariants.md)
 - [One plan over the whole event](event-plan.md)
 - [The plan decides the rotation](planned-rotation.md)
 - [The forecast of capacity](capacity-forecast.md)
@@ -84,6 +85,8 @@ The lists below have every entry, by subject.
 
 ## Connectors
 
+- [What a cell owes chargers and vendors' devices](equipment-obligations.md)
+- [Which profile a curtailment uses](charger-profile-purpose.md)
 - [A link for equipment that does not speak the device protocol](connector-link.md)
 - [Chargers that speak OCPP](ocpp.md)
 - [Commanding a vendor's cloud](vendor-clouds.md)
@@ -105,6 +108,8 @@ The lists below have every entry, by subject.
 
 ## Replication and recovery
 
+- [Entries of version 5 replay in the live state machines](replay-of-version-5.md)
+- [Which history, and which location](histories-and-locations.md)
 - [Topology in the log](topology.md)
 - [Old entries are replayed only up to a checkpoint](upgrade-checkpoint.md)
 - [History lives in a record store, and a seal changes no answer](sealed-events.md)
@@ -126,6 +131,7 @@ The lists below have every entry, by subject.
 
 ## Readings and results
 
+- [The roster of an event](event-roster.md)
 - [The payment ledger](payment-ledger.md)
 - [The reading store: sorted segment files, not RocksDB](reading-store.md)
 - [Readings of moved devices, and chunks that cannot be stored](moved-readings.md)
@@ -164,6 +170,8 @@ The lists below have every entry, by subject.
 
 ## Security
 
+- [Access issues that stay open](remaining-access-issues.md)
+- [What the approval threshold bounds](approval-bound.md)
 - [Secrets per site, and single sign-on](site-secrets.md)
 - [Rotating secrets](secret-rotation.md)
 - [Which site may call which method](rpc-access.md)

@@ -4,6 +4,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 
 - ["No event running" while devices were curtailed](no-event-running-during-regional-ramp.md)
 - [A backup lacked readings that were forwarded while it ran](backup-omits-forwarded-readings.md)
+- [A black-box run passed although a promise's check had no case](check-without-cases-passes.md)
+- [A bucket with Object Lock refuses every write, and exports are not durable](object-lock-refuses-archive.md)
 - [A burst of TLS handshakes starved a cancel's connection](handshake-burst-starves-cancel.md)
 - [A busy region caused a final refusal](busy-region-refused-as-cut-off.md)
 - [A cancel of a finished event changed a later event's result](late-cancel-revises-finished-event.md)
@@ -21,77 +23,120 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A change of method after retention destroyed an event's baselines](method-change-after-retention.md)
 - [A change of type kept the old type's limits](type-change-keeps-limits.md)
 - [A changed season start erased counts, or reset none](season-start-and-counts.md)
-- [A command that arrives late can break a rest or a season's count](late-command-exceeds-limit.md)
+- [A charger accepted every RFID tag](charger-accepts-every-tag.md)
+- [A charger confirms its release, and its exemption stays pending](unreachable-confirmation-dropped.md)
+- [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
+- [A command that arrives late can break a rest or a season's count (open)](late-command-exceeds-limit.md)
+- [A connector sends a curtailment after an acknowledged cancel](curtailment-sent-after-cancel.md)
+- [A connector's restart raised paused chargers to 6 A](restart-ends-qualified-pause.md)
 - [A copy of a sync diverted a device's pushes](copied-sync-diverts-pushes.md)
+- [A corrected rate or resource was acknowledged without effect](dated-terms-without-effect.md)
 - [A correction had no effect after its device had moved back](correction-after-move-back.md)
 - [A correction in a moved device's new region left the paid value unchanged](correction-misses-former-region.md)
 - [A correction was reported as refused, and applied](correction-refused-but-applied.md)
 - [A crash between two steps of the upgrade stopped a site's other nodes](crash-during-upgrade-stops-site.md)
 - [A cut export looks complete](truncated-export-looks-complete.md)
+- [A cut-off region did not resume after a long gap](cut-off-region-does-not-resume.md)
+- [A daily total or an empty temperature refused a whole file](daily-totals-and-weather-gaps-refuse-file.md)
 - [A delayed report outranked one that was taken under a later command](delayed-report-outranks-newer-state.md)
+- [A device could set the store's marker bits](device-sets-reading-markers.md)
+- [A device file's protective marks were ignored, although f5ea7f3c had refused them](protective-marks-no-longer-recognized.md)
 - [A device that had returned was shown as curtailed in a ramp](confirmation-without-measurement.md)
 - [A device that left an exempt home under 0.1.0 lost its exemption at a rebuild](former-home-member-after-upgrade.md)
 - [A device that missed a cancel was underpaid in the next event](missed-cancel-lowers-adjustment.md)
 - [A device that was enrolled elsewhere during its removal was never redirected](reenrollment-during-removal.md)
 - [A device that was moved twice lost its region to a stale redirect](stale-redirect-after-second-move.md)
 - [A device that was offline during its move stayed charged](offline-move-stays-charged.md)
+- [A dispatcher approved her own request with her local token](local-token-approves-own-request.md)
+- [A drill calls production's webhooks](drill-calls-production-webhooks.md)
 - [A failed write of the term was neither logged nor fatal](failed-term-write.md)
 - [A far-future end refused a medical list](far-future-exemption-end.md)
 - [A feeder's event curtailed other feeders](openadr-hidden-target-widens-scope.md)
+- [A feeder's move was refused, but moved a part of the feeder](refused-feeder-move-moves-devices.md)
+- [A feeder's planned rebound assumed a uniform draw](feeder-plan-assumes-uniform-draw.md)
+- [A fixed group curtails an exempt member in another region](divided-group-curtails-exempt-home.md)
 - [A follower voted during an append, and still acknowledged it](vote-during-append.md)
 - [A former region counted the readings of a moved device that had returned to normal](former-region-counts-returned-device.md)
 - [A former region kept a device's old meter range](former-region-meter-range.md)
 - [A former sole voter elected itself on an empty or old disk](former-sole-voter-elects-itself.md)
+- [A group of two device types is selected but never commanded](mixed-group-never-commanded.md)
 - [A header with a digit passed for the first row under a title](header-taken-for-data.md)
 - [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
+- [A home saw its device's curtailments in an earlier home](new-home-sees-earlier-curtailments.md)
 - [A key that was rotated after a restore was refused as wrong during a move](rotated-key-refused-after-restore.md)
 - [A lagging node accepted a revoked key](revoked-key-on-lagging-node.md)
 - [A lagging node stored readings of moved devices and revoked keys](lagging-node-stores-readings.md)
 - [A large `--device-file` was half applied](device-file-half-applied.md)
 - [A late amend revived an event after its hard end](late-amend-revives-event.md)
 - [A late postponement settled the whole pause](late-postponement-settles-pause.md)
+- [A late report ends an opt-out](late-report-ends-opt-out.md)
+- [A later occurrence got the ramp-in of the first](later-occurrence-gets-ramp-in.md)
 - [A leader took no snapshot while a follower was down](down-follower-blocks-snapshots.md)
 - [A leader with a wrong state stopped every correct replica](wrong-leader-stops-its-cell.md)
 - [A leader without a valid clock or observations kept the leadership](leader-without-clock.md)
 - [A listed event was cancelled for good after a 404](openadr-listed-event-cancelled.md)
 - [A long cancel ramp ended with the leases](cancel-ramp-cut-by-lease.md)
 - [A long forwarding backlog discarded the whole backup](backup-discarded-after-forwarding.md)
+- [A lost answer to a poll acknowledges an exemption](lost-poll-confirms-release.md)
+- [A lost region forgets the cancels and exemptions that it has just acknowledged](lost-region-forgets-local-actions.md)
 - [A medical list failed at a region's URL](medical-list-at-region-url.md)
 - [A medical list was added twice after a restore of the center](medical-list-duplicated-after-restore.md)
 - [A medical list's end with dots was always read with the day first](dotted-end-read-day-first.md)
 - [A medical mark in the value of an ordinary column was ignored](medical-mark-in-value.md)
+- [A meter file moved past payments, or its dates had no effect](meter-file-changes-past-payments.md)
+- [A missing revenue meter counted as zero](missing-meter-counts-as-zero.md)
+- [A moved charger lost the interval of its move](moved-charger-loses-interval.md)
 - [A moved device gives up its region's nodes](moved-device-gives-up-its-nodes.md)
 - [A moved device's events could not be counted again](moved-device-season-recount.md)
+- [A narrower scope waited for approval](narrower-scope-waits-for-approval.md)
+- [A new generation depends on unchecked chunks, and a restart can lose the archive's end](archive-reuses-earlier-chunks.md)
 - [A new leader that was behind in applying stopped its site](new-leader-behind-in-applying.md)
 - [A new priority cut the shed under a program's rest](openadr-replacement-starts-rest.md)
+- [A new scope took the share of the regions that could act](scope-amend-drops-share.md)
+- [A node that had missed a change of the voters never caught up](missed-topology-change-blocks-catch-up.md)
 - [A node that was interrupted while it caught up never finished, or exited](interrupted-catch-up.md)
 - [A non-voter that crashed during its first catch-up exited later](non-voter-stands-for-election.md)
 - [A paused node committed an import a second time](paused-node-repeats-import.md)
 - [A paused node took a file that its client had given up](paused-node-takes-abandoned-file.md)
+- [A payment run left homes unpaid, often without an omission](run-leaves-homes-unpaid.md)
 - [A polled event with a reused identifier was dropped silently](openadr-reused-identifier.md)
 - [A polled server's cancel was not followed](openadr-polled-cancel-missed.md)
 - [A postponement used up the duration limit](postponement-uses-duration-limit.md)
+- [A premises row was reported as counted while another value stayed in effect](premises-row-counted-without-effect.md)
 - [A proof's release time, a refused result request, and raw messages](misleading-proof-audit-and-messages.md)
 - [A quoted separator in a CSV header shifted the columns](quoted-csv-header.md)
 - [A raised duration limit made a new leader replace devices early](raised-limit-rotates-early.md)
 - [A readings file with two energy columns lost rows](second-energy-column-ignored.md)
+- [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
 - [A rebuilt cell did not know when it had owned a device](rebuilt-cell-forgets-moves.md)
+- [A rebuilt cell never settled an event that resumed in it](rebuilt-cell-never-settles-resumed-event.md)
 - [A rebuilt cell redirected a curtailed device without releasing it](rebuilt-cell-redirects-before-release.md)
 - [A refused snapshot chunk restored a deposed leader's membership](membership-from-refused-chunk.md)
+- [A region on old disks shows `ready`, or keeps selecting devices](old-readings-log-shows-ready.md)
+- [A region that left the scope hid the plan](dropped-region-hides-plan.md)
 - [A region whose homes were offline kept its share, without a shortfall](offline-region-keeps-share.md)
+- [A region with 45,000 results cannot be rebuilt](rebuild-fails-after-many-results.md)
+- [A region without a first snapshot of each log cannot be restored](restore-needs-every-first-snapshot.md)
 - [A region's `cancel-all` between two runs did not stop the later ones](openadr-regional-cancel-all-between-runs.md)
 - [A region's list of exemptions filled its heap](exemption-list-fills-heap.md)
 - [A region's refusal was not final for its key](regional-refusal-not-final.md)
 - [A regional cancel of a replaced event answered 422, although it took effect](regional-cancel-of-replaced-event.md)
 - [A removed device came back under a retired device secret](reenrolled-device-keeps-old-secret.md)
+- [A removed device is never released, and its late usage is lost](departed-device-forgotten.md)
 - [A removed node's certificate was accepted until it expired](removed-node-keeps-access.md)
+- [A replaced node served its devices for another minute](replaced-node-keeps-serving.md)
 - [A replacement during a partition shed 150% of the target](openadr-replacement-doubles-share.md)
 - [A replacement restarted `open_ended_duration`](openadr-open-ended-bound-restarts.md)
+- [A replay failed after an amend had added a region](replay-after-added-region.md)
 - [A replayed change of method undid a later one](method-change-replay.md)
 - [A report was posted again while the server was still storing it](openadr-report-posted-twice.md)
 - [A request could give a number for a named value](number-accepted-for-name.md)
+- [A restart of an OpenADR server hides its devices, and ends a ramp](vtn-restart-forgets-devices.md)
+- [A restarted center node left an added region out of an event](restarted-center-omits-added-region.md)
+- [A restore books approved payments again](restore-pays-twice.md)
 - [A restore erased the shed of a device that had left and returned](restore-erases-earlier-stay.md)
 - [A restore hid the lost shed of an amended event](lost-period-ignores-amend.md)
+- [A restore mishandles changes of the topology](restore-ignores-later-topology.md)
 - [A restore of the center applied a pending event change in part, or not at all](restore-misapplies-pending-event-change.md)
 - [A restore of the center dropped a pending cancel, and then acknowledged it](restore-drops-cancel-behind-regional-cancel.md)
 - [A restore of the center dropped a revocation that a cell already had](restore-drops-early-revocation.md)
@@ -102,10 +147,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restored center changed an acknowledged target](restored-center-changes-target.md)
 - [A restored center left a period in which no region owned a device's readings](period-without-owner-after-restore.md)
 - [A restored center listed an exemption that its region lacked](restored-center-lists-removed-exemption.md)
+- [A restored center reopens a cancelled request, and forgets details of others](restored-center-reopens-held-request.md)
 - [A restored center took an event from a region that had ignored its amend](restore-takes-ignored-revision.md)
 - [A restored log could be merged with the lost one](restored-log-copied-over-old.md)
 - [A restored or empty cell accepts revoked tokens](restored-cell-accepts-revoked-tokens.md)
 - [A restored or rebuilt region forgot that it had ceded the interval of a move](restored-source-forgets-cession.md)
+- [A restored region lacks acknowledged changes that no rebuild sends again](restore-forgets-what-is-sent-once.md)
 - [A result request waited minutes for a failed region, and then reported success](result-request-hides-failed-region.md)
 - [A reused idempotency key ran another result request, import or correction](reused-key-of-result-requests.md)
 - [A revoked or expired token finishes a request that it had begun](revoked-token-finishes-open-request.md)
@@ -113,35 +160,53 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A rotation after a restore issued a revoked key](rotation-reissues-revoked-key.md)
 - [A scheduled event stopped a running event's shed](scheduled-event-stops-running-shed.md)
 - [A second event on one day took its adjustment from the first one's curtailment](adjustment-from-curtailed-intervals.md)
+- [A second restore gives an intact event a lost period](second-restore-marks-intact-event-lost.md)
 - [A second restore of the center dropped undelivered exemptions](second-restore-drops-exemptions.md)
+- [A second upgrade is taken for old disks](second-upgrade-restores-abandoned-history.md)
+- [A sign-in ended after 4 minutes, and outlived its sign-out](sign-on-ends-early-and-outlives-sign-out.md)
 - [A site's only voter could not be replaced](sole-voter-cannot-be-replaced.md)
 - [A slow disk on the leader alone stopped its site](slow-leader-disk.md)
 - [A small event took a new device every 20 seconds](small-event-cycles-devices.md)
 - [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
 - [A statement books no correction once the rows of a settled version are lost](settled-rows-lost.md)
+- [A statement counted shed twice after a change to premises meters](statement-omits-last-pages.md)
 - [A statement omitted an event of its period](statement-omits-event.md)
+- [A station with two outlets was curtailed, and its meters were mixed](two-outlet-station-curtailed.md)
+- [A step before the end of a ramp-in was not shed](steps-in-ramp-in-ignored.md)
+- [A step in the past multiplied the capacity](past-step-distorts-plan.md)
 - [A sum of regions lost most of the error of their missing readings](sum-shrinks-missing-error.md)
 - [A suspension stopped the send window and region time](suspension-stops-send-window.md)
 - [A time reset lost a regional exemption](time-reset-loses-exemption.md)
 - [A title was taken for the header of a medical list](title-taken-for-header.md)
 - [A truncated device file cleared a home](truncated-device-file.md)
 - [A valid key gets the refusal that the protocol calls certain](valid-key-refused-as-certain.md)
+- [A vehicle never charged again after a cancel](suspended-charger-not-resumed.md)
+- [A vendor's outage makes an event replace its shed](vendor-outage-replaces-shed.md)
+- [A vendor's usage is lost, or a placeholder is paid](vendor-usage-gaps-and-placeholders.md)
 - [A very large decrease settles slowly (open)](large-decrease-settles-slowly.md)
 - [A viewer learns who is exempt](viewer-learns-who-is-exempt.md)
 - [A viewer's searches delay a cancel](searches-delay-cancel.md)
 - [A voter elected itself while it caught up through a period with one voter](replay-of-sole-voter-period.md)
 - [A wrong clock began the next season for good](unconfirmed-time-starts-season.md)
+- [After a change of home, another home was paid](past-follows-present-registry.md)
 - [After a healed partition, two followers could not elect a leader](no-election-after-healed-partition.md)
 - [After a large decrease, rounds curtailed more homes](large-decrease-curtails-again.md)
 - [After a large decrease, the shed rose again on loads that do not rebound](decrease-reserve-without-rebound.md)
 - [After a rebuild, no region owned a part of a device's history](rebuild-leaves-time-without-owner.md)
 - [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
+- [Amends restarted a duration limit, or used it up](amend-restarts-duration-limit.md)
 - [An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated](openadr-secret-of-first-release.md)
+- [An added region had a ramp share of 1 W a minute](added-region-has-no-ramp-share.md)
 - [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
+- [An amend changed more than it named](amend-changes-more-than-it-names.md)
+- [An amend in a gap ended all later steps](amend-in-gap-stops-event.md)
 - [An amend made an emergency miss its handover](handover-missed-after-amend.md)
+- [An amend misread local times](amend-misreads-local-times.md)
+- [An amend skipped the guards of the return, or slowed it](amend-skips-return-guard.md)
 - [An amend that repeated the start needed a confirmation](amend-repeats-start.md)
 - [An amendment of the present step to zero returned all load at once](openadr-zero-skips-restore-window.md)
+- [An approver started more than the dialog showed](approver-sees-stale-request.md)
 - [An earlier end that had already passed was not pushed](late-earlier-end-not-pushed.md)
 - [An earlier removal in a region erased a pending medical list](pending-medical-list-erased.md)
 - [An earlier removal in a region erased an acknowledged medical list](medical-list-erased-by-earlier-removal.md)
@@ -152,6 +217,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An empty cell acknowledged `cancel-all`](empty-cell-acknowledges-cancel.md)
 - [An empty row in the hour that spring skips refused the file](empty-row-in-skipped-hour.md)
 - [An equal energy was flagged as a conflict](equal-energy-flagged-as-conflict.md)
+- [An event deleted the limit that protects a charger's circuit](installed-charger-limit-deleted.md)
 - [An event for a cut-off region's feeder was accepted](feeder-of-cut-off-region.md)
 - [An event identifier that was used again after a restore blocked every later statement](reused-event-identifier-blocks-statements.md)
 - [An event in a long imported row lost shed without a flag](split-row-without-flag.md)
@@ -161,40 +227,54 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An event that ended before the duration limit lost its shed to the rotation](rotation-within-duration-limit.md)
 - [An event was listed as finished while offline devices were curtailed](finished-event-still-curtails.md)
 - [An event was refused over a field that has no effect](openadr-unused-field.md)
+- [An event's own action distorted other previews](own-action-distorts-previews.md)
 - [An event's status omitted the leases of a lost cell](release-count-omits-lost-leases.md)
+- [An exemption is acknowledged while equipment holds a curtailment](exemption-acknowledged-before-equipment-release.md)
 - [An exemption missed a second enrolled spelling of its home](exemption-misses-enrolled-spelling.md)
+- [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
 - [An exemption waited behind earlier imports and opt-outs](exemption-waits-behind-backlog.md)
 - [An export to a full disk exited with 0](export-to-full-disk.md)
 - [An extension that a partition delayed past the end was acknowledged and dropped](openadr-lost-extension.md)
+- [An import after a month of events stopped a region for good](saved-records-exhaust-heap.md)
 - [An import after a restore was credited by both regions of a moved device](import-after-restore-paid-twice.md)
 - [An import counted a row that lost to a concurrent upload](import-races-with-upload.md)
 - [An import into an exempt home was acknowledged too early](import-into-exempt-home.md)
 - [An import moved an event's payment to another home](import-moves-payment.md)
 - [An import reported a conflicting row as counted](import-counts-conflicting-row.md)
 - [An import waited an hour for a node that had stopped](import-hangs-on-silent-node.md)
-- [An imported row of several intervals is split wrongly, or refused, near a move](split-row-near-a-move.md)
+- [An imported row of several intervals is split wrongly, or refused, near a move (open)](split-row-near-a-move.md)
 - [An offline device's rest began before its curtailment had ended](rest-counts-from-missed-release.md)
 - [An offline device's shed was paid to nobody after another event took it over](displaced-offline-device-unpaid.md)
 - [An old waiver cancelled another region's charge](stale-waiver-cancels-charge.md)
+- [An open-ended OpenADR event could not resume](open-ended-event-cannot-resume.md)
 - [An operator's amend outlasted the next step](openadr-operator-amend-outlasts-step.md)
 - [An operator's cancel did not end an OpenADR event](openadr-operator-cancel-not-final.md)
 - [An opt-out without a counter is ignored](opt-out-without-counter-ignored.md)
+- [An outage of the archive keeps exemptions pending](archive-outage-keeps-exemptions-pending.md)
+- [An outage of the cell, or a reconnect in a ramp, returned all chargers at once](chargers-return-together.md)
 - [An unanswered dispatch blocked the next operator of a tab](next-operator-cannot-dispatch.md)
 - [An unchanged import waited for a recovery record](import-waits-for-recovery-record.md)
 - [Another event's ramp prolongs a cancelled curtailment](ramp-prolongs-cancelled-curtailment.md)
 - [Batteries were sent an undocumented power](undocumented-battery-power.md)
 - [Biased totals, and intervals that missed the truth](biased-totals.md)
+- [Comfort limits do not reach an OpenADR vendor's homes](vtn-omits-comfort-limits.md)
 - [Credentials named the destination of a pending move](credentials-name-pending-destination.md)
+- [Credits went to the wrong homes](credits-follow-rows.md)
 - [Dead meters without history nearly doubled the shed](dead-meters-without-history.md)
 - [Devices held a cancelled event for over 60 s after every node had restarted](slow-cancel-after-restart.md)
 - [Devices that a postponed event had begun to curtail stayed controls of another](postponed-event-spoils-controls.md)
+- [Devices that had returned counted as commanded](returned-devices-count-as-commanded.md)
 - [Devices that never began were charged an event and a rest](unstarted-devices-are-charged.md)
 - [Devices with an inherited duration limit all ended in one second](inherited-limits-end-at-once.md)
 - [Each poll fetched two tokens](openadr-token-per-poll.md)
+- [Each region of a feeder got its whole limit](feeder-limit-counts-in-each-region.md)
+- [Entries of 44df8a5a replayed to another state](version-5-changed-in-place.md)
 - [Events that a wrong time finished stayed active, and took a later event's shed](time-reset-leaves-events.md)
 - [False event states and reasons in the console](console-false-event-states.md)
 - [False statements about exemptions, homes and results](console-false-records.md)
+- [Groups of two vendors with one name count as one](group-name-shared-by-vendors.md)
 - [Homes under `Account` and a life-support code under `LSE` were ignored](home-column-under-another-name.md)
+- [Idle connections keep a vendor from polling](vtn-idle-connections-block-polls.md)
 - [Imports and corrections missed the region that an offline device obeyed](files-miss-forwarded-readings.md)
 - [Imports do not bind their idempotency key](import-ignores-idempotency-key.md)
 - [Interrupted snapshot transfers left partial copies](partial-snapshot-copies.md)
@@ -203,6 +283,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Large exemptions that waited for a region made others fail with status 429](waiting-exemptions-exhaust-body-budget.md)
 - [Large requests filled the log ahead of a cancel](large-requests-delay-cancel.md)
 - [MQTT packets before the CONNACK were dropped when the client closed](early-mqtt-packets-dropped-at-close.md)
+- [More than 2 GiB of identifiers stopped every center node](identifiers-above-2-gib-stop-every-replica.md)
 - [Moved devices dropped their readings behind a full outbox](full-outbox-drops-readings.md)
 - [No cancel reached a region that only the center's leader could not reach](center-leader-without-route.md)
 - [No event credited the interval of a move in which the new region curtailed](interval-of-move-unpaid.md)
@@ -214,15 +295,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [On slow disks no election ended, and a handover left the site without a leader](no-election-on-slow-disks.md)
 - [One center node's full disk failed every device import](full-disk-fails-import.md)
 - [One device halts a node with two datagrams](probe-before-sync-halts-node.md)
+- [One dispatcher exceeded the approval threshold](threshold-misses-held-devices.md)
+- [One flipped bit on one node spread to the other nodes and to the archive](damaged-files-spread-by-copies.md)
 - [One flipped bit stopped another node, exhausted the heap, or blocked backups](one-flipped-bit.md)
+- [One idle charger appended to the readings log without end](dropped-registers-estimated-without-end.md)
+- [One import during a rotation of the device secret blocked a region's exemptions](leader-without-new-device-secret.md)
 - [One large request blocked a region's deliveries](large-request-blocks-delivery.md)
+- [One node with another reading interval stopped every voter](other-interval-stops-every-voter.md)
 - [One paused or corrupt node stopped a region's backup](backup-depends-on-one-node.md)
+- [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
+- [Open seeds of the deterministic simulation](open-seeds.md)
 - [Opt-outs for one event are never freed (open)](event-opt-outs-never-freed.md)
 - [Other spellings of a home dropped its exemption](second-spelling-of-home.md)
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](uploads-without-status.md)
 - [Permitted requests exhaust a center node's heap](requests-exhaust-heap.md)
-- [Rare sequences of removals, moves and restores leave a reading unused](rare-seeds-on-ownership.md)
+- [Rare sequences of removals, moves and restores left a reading unused, or a device that ignores its region](rare-seeds-on-ownership.md)
 - [Read barriers over 200 ms stopped all curtailments](slow-barriers-stop-curtailments.md)
+- [Readings filled all voters' disks, and a shorter retention freed nothing](readings-fill-every-disk.md)
+- [Readings of 5 minutes were dropped or mixed, with exit status 0](short-intervals-dropped.md)
 - [Rebalancing drained a region's share](rebalancing-drains-region.md)
 - [Replacements took the shed to 135-142% of its target](replacements-overshoot.md)
 - [Replaying another principal's idempotency key discloses secrets](replay-by-another-principal.md)
@@ -230,15 +320,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Rests, start counts and capacities were wrong after a second change](rest-and-start-count-after-changes.md)
 - [Result requests hung if only the readings log's leader had no route to the center](readings-leader-without-route.md)
 - [Result rows told the role `settlement` who is exempt](result-rows-name-exemptions.md)
+- [Rounding qualified a model that never ends a profile, and failed a correct one](register-noise-qualifies-charger.md)
 - [Scenarios dropped promises, and limits were loosened after failures](scenarios-drop-promises.md)
 - [Scheduled events showed capacity that they would not have](scheduled-events-share-capacity.md)
 - [Sites of two releases talked to each other during the upgrade](releases-not-cut-off-in-upgrade.md)
 - [Some medical flags of a device file were ignored](medical-flag-names.md)
+- [Some values in a log entry stopped every replica](boundary-values-stop-replicas.md)
+- [Status counts released groups, and omits renewed devices](vendor-status-misstates-shed.md)
+- [Stray quotes and a surplus separator hid a home of a medical list](stray-quotes-with-surplus-separator.md)
 - [The CLI reported "nothing changed" after an attempt of unknown outcome](rejection-after-unknown-attempt.md)
 - [The CLI threw against a center of 0.1.0](client-fails-on-earlier-center.md)
 - [The OpenADR report of a lost event reached up to the rebuild](lost-event-stretches-openadr-report.md)
 - [The agent's MQTT backoff delays a cancel](mqtt-backoff-delays-cancel.md)
 - [The audit log omitted devices, and requests for a regional result](audit-log-omits-devices.md)
+- [The audit log showed a rejected request as done](audit-log-shows-held-request-as-done.md)
 - [The audit passed exports with added rows](audit-accepts-added-rows.md)
 - [The black-box test took forwarded readings for lost ones](black-box-misses-forwarded-readings.md)
 - [The capacity guard guessed which held devices a quote omits](openadr-guard-guesses-held-devices.md)
@@ -246,17 +341,27 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The capacity guard refused a postponement and a decrease](openadr-guard-refuses-reduction.md)
 - [The capacity guard refused a postponement into the devices' rest](openadr-guard-refuses-postponement-into-rest.md)
 - [The center's audit log lacked the reason of a region's action](audit-lacks-regional-reason.md)
+- [The console acknowledged a medical list in green, and did not name most lines that protect nobody](medical-list-green-with-unprotected-lines.md)
 - [The console dispatched other regions and times than it confirmed](console-dispatch-differs-from-confirmation.md)
 - [The console lost track of an unanswered dispatch](console-loses-unanswered-request.md)
+- [The console showed the peak, and amended another step](console-amends-another-step.md)
 - [The console's total margin understated a bias that the regions share](summed-margin-hides-shared-bias.md)
 - [The deletion of an often replaced OpenADR event stopped every center node](openadr-delete-exhausts-heap.md)
 - [The device protocol did not say that a postponement stops a running curtailment](protocol-omits-postponement.md)
 - [The earlier of two overlapping changes of method could settle an event](overlapping-method-changes.md)
 - [The example device misplaced energy after a sleep](example-device-sleep.md)
 - [The example device never uploads a long backlog](example-device-backlog-loop.md)
+- [The feed announced a cancel that had not arrived](feed-announces-pending-changes.md)
+- [The first upgraded voter stopped the other nodes of a site of 44df8a5a](single-upgraded-voter-stops-44df8a5a.md)
+- [The guard on the target ignored the previewed capacity](guard-ignores-previewed-capacity.md)
 - [The interval of a move was unpaid if its reading reached the former region, or after two moves](ceded-reading-stays-at-source.md)
+- [The last message of a long charge closed the connection at each attempt](long-charge-closes-connection.md)
 - [The live interval missed the true shed](live-interval-too-narrow.md)
 - [The manual's `openssl` check rejected manifests after a rotation of the results key](openssl-check-after-key-rotation.md)
+- [The measured shed was stale before a begin](stale-shed-before-a-begin.md)
+- [The only copy of old readings is lost](old-readings-lose-their-only-copy.md)
+- [The plan and its limits covered one occurrence](plan-covers-one-occurrence.md)
+- [The procedure for a damaged record fails for a control log](damaged-record-procedure-fails.md)
 - [The proof of a moved device showed only one of its rows](proof-of-moved-device.md)
 - [The recovery from disk copies credited shed twice](disk-copy-credits-twice.md)
 - [The replacements of one event took quadratic memory](openadr-replaced-ids-quadratic.md)
@@ -266,10 +371,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The simulation rejected two legal histories of a moved device's readings](simulation-rejects-legal-readings.md)
 - [The simulation's models excused real bugs](model-exceptions.md)
 - [The simulator reported violations of P4 that no server committed](false-violations-over-mqtt.md)
+- [The status of the archive fails on a bundle, and trusts the writer's clock](archive-status-misreports.md)
 - [The suffix `utc` was read as local time](lowercase-utc.md)
 - [The upgrade from 0.1.0 made a cell's replicas diverge](upgrade-diverges-replicas.md)
+- [Three meter formats were misread](meter-formats-misread.md)
+- [Through an MQTT connector, a sync without a majority got no answer](relayed-sync-gets-no-answer.md)
 - [Tomorrow's preview omitted the devices that rest today](day-ahead-preview.md)
 - [Two devices on lossy links were sent no cancel for 200 s](no-cancel-on-lossy-link.md)
+- [Two regions credited one revenue meter](revenue-meter-counts-twice.md)
 - [Two regions stored the interval of a move, though neither credited it](ceded-copy-precedes-adoption.md)
 - [Two stray quotes dropped the rows between them](stray-quotes-join-rows.md)
 - [Uncommitted entries under an installed snapshot were replicated as committed](uncommitted-entries-under-snapshot.md)
@@ -277,6 +386,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [What a device shed after it was moved offline was paid to nobody](moved-offline-device-unpaid.md)
 - [`--device-file` ignored the file's homes](device-file-ignores-homes.md)
 - [`accept-data-loss` as root left a file that the node could not delete](offline-action-owned-by-root.md)
+- [`backup restore` takes any archive for newer, and any empty directory for a lost one](backup-restore-prefers-older-archive.md)
 - [`backup verify` accepted a backup that lacked a log](backup-verify-missing-log.md)
 - [`baseline compute` used another rule than a cluster](baseline-command-overpays.md)
 - [`device export --region North` wrote an empty file](unknown-region-exports-nothing.md)
@@ -292,10 +402,3 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [`reduced_holdout` ignored the inner part of a divided stratum](reduced-holdout-of-divided-stratum.md)
 - [`results diff` listed a change without a cause](change-without-cause.md)
 - [`token list` failed permanently after a restore](token-list-after-restore.md)
-- [Open seeds of the deterministic simulation](open-seeds.md)
-
-What became of each untried suspicion is listed by area: [access](../leads-of-access.md), [console](../leads-of-console.md), [dispatch](../leads-of-dispatch.md), [openadr](../leads-of-openadr.md), [operations](../leads-of-operations.md), [registry](../leads-of-registry.md), [replication](../leads-of-replication.md), [results](../leads-of-results.md).
-A second reader has [reviewed the changed checks](../review-of-changed-checks.md). The independent tests' [scripts and their results](../independent-scripts.md) are listed too.
-- [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
-- [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
-- [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
