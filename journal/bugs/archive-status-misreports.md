@@ -11,3 +11,5 @@
 **Cost.** The center reports no index, snapshot or generation of a region's logs.
 
 **Tests.** `ClusterArchiveTest`.
+
+**What failed.** The first version read that time with `HeadObject`, which the manual does not require of a store. `fault-tests/archive_faults.py` found it, and a listing now supplies the time.

@@ -93,11 +93,17 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Instant readCreationTime(String key) throws IOException {
+        // A listing needs no other operation than those that the archive requires.
         return callServer(
-                key,
-                () -> client.headObject(
-                                request -> request.bucket(location.bucket()).key(location.prefix() + key))
-                        .lastModified());
+                        key,
+                        () -> client.listObjectsV2(request -> request.bucket(location.bucket())
+                                .prefix(location.prefix() + key)
+                                .maxKeys(1)))
+                .contents()
+                .stream()
+                .map(S3Object::lastModified)
+                .findFirst()
+                .orElseThrow(() -> new DamagedArchiveException("object=" + key + " is missing"));
     }
 
     @Override

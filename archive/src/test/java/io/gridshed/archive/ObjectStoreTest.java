@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -79,6 +80,8 @@ class ObjectStoreTest {
         assertThat(store.listNames("log/records", "1")).containsExactly("2", "4");
         assertThat(store.listNames("other/records", "")).isEmpty();
         assertThat(store.readObject("log/records/3")).isEmpty();
+        assertThat(store.readCreationTime("log/records/4"))
+                .isAfter(Instant.now().minus(Duration.ofHours(1)));
         assertThat(store.readObject("log/chunks/5").orElseThrow())
                 .asString(UTF_8)
                 .isEqualTo("log/chunks/5");
