@@ -12,4 +12,4 @@
 
 **Tests.** `RestoreSourceEndToEndTest.restoresARegionWhoseLogsAreNotAllArchived`, and `fault-tests/first_start_loss.py`. With seed 1, all 50 restores succeeded: 17 without an archived log, 32 with only the control log, and 1 with both.
 
-**What failed.** Delaying readiness until the first snapshot was rejected: a start must not wait for the archive. The restore cannot tell a log that was never archived from one at an earlier location, so it warns of both.
+**What failed.** Delaying readiness until the first snapshot was rejected: a start must not wait for the archive. The restore cannot tell a log that was never archived from one at an earlier location, so it warns of both. The first version called a location with only corrupt records empty; `fault-tests/archive_faults.py` found that the error named no object.

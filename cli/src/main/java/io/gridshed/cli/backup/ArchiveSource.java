@@ -132,16 +132,24 @@ final class ArchiveSource implements RestoreSource {
 
     private static List<LogRestorer> openReadableLogs(ClusterArchive archive) throws IOException {
         List<LogRestorer> logs = new ArrayList<>();
+        DamagedArchiveException damage = null;
         for (String site : archive.config().getSiteNames()) {
             for (LogKind log : archive.listLogs(site)) {
                 try {
                     logs.add(LogRestorer.openArchive(archive.openLog(site, log)));
-                } catch (DamagedArchiveException _) {
-                    // It stops only the restore of its own site.
+                } catch (DamagedArchiveException e) {
+                    // Beside a readable log, it stops only the restore of its own site.
+                    damage = e;
                 }
             }
         }
-        return logs.stream().allMatch(LogRestorer::isEmpty) ? List.of() : logs;
+        if (!logs.stream().allMatch(LogRestorer::isEmpty)) {
+            return logs;
+        }
+        if (damage != null) {
+            throw damage;
+        }
+        return List.of();
     }
 
     private static void checkBackupRestoreIsComplete(List<LogRestorer> logs) {
