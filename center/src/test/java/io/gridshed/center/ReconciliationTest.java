@@ -81,6 +81,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -745,6 +746,29 @@ class ReconciliationTest {
         createEvent();
 
         assertThat(north.events).containsOnlyKeys("E1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A feeder's limit is divided among its regions only at an event's creation",
+            withExceptions = AssertionError.class)
+    void dividesAFeederLimitThatIsImportedAfterTheEventsCreation() throws IOException {
+        importFile(services, """
+                device_id,region,device_type,rated_kw,feeder
+                d1,north,battery,5,shared
+                d2,south,battery,5,shared
+                """.getBytes(UTF_8));
+        createEvent();
+
+        services.feeders()
+                .importLimits(RegistryCluster.createUpload(
+                        createCaller("limits"),
+                        "feeders.csv",
+                        "feeder,max_rebound_mw\nshared,1\n",
+                        ColumnMapping.EMPTY));
+
+        assertThat(south.events.get("E1").getFeederFractions().getFractionsMap())
+                .isEqualTo(Map.of("shared", 0.5));
     }
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {

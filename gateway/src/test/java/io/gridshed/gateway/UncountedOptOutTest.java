@@ -1,5 +1,6 @@
 package io.gridshed.gateway;
 
+import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.region.OptOutReports;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device that leaves out {@code opt_out_counter}, which is then 0. */
 class UncountedOptOutTest {
@@ -78,6 +80,21 @@ class UncountedOptOutTest {
         isCurtailedBySync(true, 1);
 
         isCurtailedBySync(false, 0);
+
+        assertThat(cell.log.getCommittedState().isOptedOutLocally(0)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A delayed opt-in has the same sequence number as the opt-out after it",
+            withExceptions = AssertionError.class)
+    void survivesADelayedOptInBetweenTwoOptOuts() {
+        isCurtailedBySync(true, 0);
+        DeviceStatus delayedOptIn = createStatus(false, 0);
+        isCurtailedBySync(true, 0);
+        verify(cell.log.getCommittedState().isOptedOutLocally(0), "device_index=0 has not opted out");
+
+        isCurtailedBySync(delayedOptIn);
 
         assertThat(cell.log.getCommittedState().isOptedOutLocally(0)).isTrue();
     }

@@ -1,5 +1,6 @@
 package io.gridshed.center.feed;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +37,7 @@ import io.gridshed.core.feed.proto.ChangeRecord;
 import io.gridshed.core.feed.proto.EventNotice;
 import io.gridshed.core.feed.proto.FeedEntry;
 import io.gridshed.core.feed.proto.WebhookRecord;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.results.ResultVersionChains;
@@ -63,6 +65,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     private static final int HOME_COUNT = 2500;
@@ -267,6 +270,47 @@ class ChangeFeedTest {
             })
     void refusesAnUnsafeAddress(String url) {
         assertThatThrownBy(() -> new WebhookRequest(url)).isInstanceOf(InvalidInputException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The feed reads an event's homes from the present directory",
+            withExceptions = AssertionError.class)
+    void omitsAHomeThatWasEnrolledAfterTheEventEnded() {
+        EventRecord event = createEvent("E1", nowMillis);
+        publisher.publishEventChanges();
+        publishTwice(event, event.getEndMillis());
+        List<String> expectedChanges = summarizeChanges(readFeed());
+
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRequestId("late")
+                        .setRegion("north")
+                        .addDevices(
+                                DeviceRecord.newBuilder().setDeviceId("late").setHomeId("late"))));
+
+        assertThat(summarizeChanges(readFeed())).isEqualTo(expectedChanges);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The feed reads an event's start and end, and not its steps",
+            withExceptions = AssertionError.class)
+    void announcesNoStartOfAnEventThatWasSetToZero() {
+        long startMillis = nowMillis + HOUR_MILLIS;
+        createEvent("E1", startMillis);
+        publisher.publishEventChanges();
+        submitRequest(OperatorRequest.newBuilder()
+                .setAmendEvent(AmendEvent.newBuilder()
+                        .setEventId("E1")
+                        .setReplacesAllSteps(true)
+                        .addSteps(EventSteps.createStep(startMillis, startMillis + HOUR_MILLIS, 0))));
+        confirmEvents("north", "south");
+        verify(getEvent("E1").getRevision() == 2, "The amend of event_id=E1 was refused");
+
+        publishTwice(getEvent("E1"), startMillis);
+
+        assertThat(summarizeChanges(readFeed())).noneMatch(change -> change.startsWith("EVENT_STARTED"));
     }
 
     private static boolean hasValidSignature(HttpExchange exchange, byte[] body) {

@@ -13,10 +13,12 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.core.region.proto.EventSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a served event by the grid operator and by an operator, in two regions. */
 class AmendmentTest {
@@ -512,6 +515,50 @@ class AmendmentTest {
         south.cancelEvents(eventId);
 
         assertThat(south.listRunningEvents()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An event cannot shed again after its end", withExceptions = AssertionError.class)
+    void dispatchesAStandingEventAgainAfterItsEnd() {
+        String eventId = createEvent(createDocument(500));
+        center.advanceMinutes(120);
+
+        Response response = replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 500));
+
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The list of active events ignores cancels at a region's API",
+            withExceptions = AssertionError.class)
+    void omitsAnEventThatEveryRegionHasCancelledFromTheActiveOnes() {
+        List<EventCell> cells = List.of(center.attachCell(center.region), center.attachCell(center.secondRegion));
+        String eventId = createEvent(createDocument(500));
+
+        cells.forEach(cell -> cell.cancelEvents(eventId));
+        waitUntil()
+                .until(() -> center.services
+                                .events()
+                                .getEventStatus(eventId, 0, Duration.ZERO)
+                                .event()
+                                .state()
+                        == EventState.CANCELLED);
+
+        assertThat(center.sendGet("/events?active=true").body()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "All sheds of an event must lie within 7 days", withExceptions = AssertionError.class)
+    void dispatchesAStandingEventWhoseShedsAreEightDaysApart() {
+        ObjectNode document = createDocument(500, 500);
+        document.withObject("/intervals/1/intervalPeriod")
+                .put("start", START.plus(Duration.ofDays(8)).toString())
+                .put("duration", "PT10M");
+
+        Response response = center.sendRequest("POST", "/events", document);
+
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(201);
     }
 
     private void widenWhileSouthIsCutOff(String eventId) {

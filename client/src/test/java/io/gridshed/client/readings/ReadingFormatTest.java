@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadingFormatTest {
     private static final String CHICAGO = "{time_zone: America/Chicago, date_format: MM/DD/YYYY}";
@@ -237,6 +238,15 @@ class ReadingFormatTest {
                 ReadingFormat.CSV,
                 "meter,date,end time,interval_seconds,wh\nm,2026-07-01,00:00,900,1\n",
                 "the start or the end of its date");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A line break ends a NEM12 record", withExceptions = InvalidInputException.class)
+    void readsANem12RecordThatIsBrokenOverLines() throws IOException {
+        String brokenDay = "300,20260701," + "0.5,".repeat(24) + "\n" + "0.5,".repeat(24);
+
+        assertThat(readFile(ReadingFormat.NEM12, NEM12_SERIES + brokenDay + "A\n900\n", "{}"))
+                .isEqualTo(readFile(ReadingFormat.NEM12, NEM12_SERIES + NEM12_DAY + "A\n900\n", "{}"));
     }
 
     private static String formatWideRow(

@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the adapter's steps in simulated time, at 10 requests per second. */
 class CloudAdapterTest {
@@ -420,6 +421,24 @@ class CloudAdapterTest {
     void refusesSettingsThatWouldSendTheKeyUnencrypted() {
         assertThatThrownBy(() -> new CloudSettings(URI.create("http://vendor.invalid"), 1, 1))
                 .hasMessageContaining("must use https");
+    }
+
+    /** An exemption reaches the adapter as a release. */
+    @Test
+    @ExpectedToFail(
+            value = "The adapter cannot withdraw a command that the vendor has queued",
+            withExceptions = AssertionError.class)
+    void curtailsNoReleasedDeviceByACommandThatTheVendorHasQueued() {
+        enrollDevices(1, null);
+        vendor.nextOutcomes.add(Outcome.DELAYED);
+        curtailDevice(0, 600);
+        runUntilCommandCount(1);
+        releaseDevice(0);
+        runFor(20);
+
+        vendor.processDelayedCommands();
+
+        assertThat(vendor.getSchedule("d0")).isNull();
     }
 
     static LongStream streamSeeds() {

@@ -1,5 +1,6 @@
 package io.gridshed.connector.ocpp;
 
+import static com.google.common.base.Verify.verify;
 import static io.gridshed.connector.ocpp.ChargerFixture.MIN_WATTS;
 import static io.gridshed.connector.ocpp.ChargerFixture.RATED_WATTS;
 import static io.gridshed.connector.ocpp.ChargerFixture.START_MILLIS;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @EnumSource(OcppVersion.class)
@@ -229,6 +231,41 @@ class ChargerQuirkTest {
         assertThat(chargers.getLast().readPowerWatts()).isEqualTo(MIN_WATTS);
         fixture.advanceSeconds(10);
         assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(RATED_WATTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A model's qualification is only in the memory of one process",
+            withExceptions = AssertionError.class)
+    void keepsAModelQualifiedThroughARestart() {
+        List<TestCharger> chargers = curtailChargers(ChargerQuirk.IGNORES_WATT_LIMITS);
+        fixture.advanceSeconds(200);
+        verify(chargers.stream().allMatch(charger -> charger.readPowerWatts() == 0), "The model has not qualified");
+        chargers.forEach(TestCharger::sendRelease);
+        fixture.advanceSeconds(60);
+
+        fixture.restartConnector();
+        chargers.forEach(TestCharger::openConnection);
+        fixture.advanceSeconds(60);
+        chargers.forEach(charger -> charger.sendCurtailment(0, 900));
+        fixture.advanceSeconds(10);
+
+        assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A profile expires by the charger's own clock", withExceptions = AssertionError.class)
+    void endsTheLimitOfAnOfflineChargerWhoseClockStepsBack() {
+        TestCharger charger = fixture.connectCharger();
+        charger.sendCurtailment(2400, 600);
+        fixture.advanceSeconds(400);
+        verify(charger.readPowerWatts() == 2400, "The charger is not limited");
+
+        charger.closeConnection();
+        charger.firmware.stepClock(-300_000);
+        fixture.advanceSeconds(260);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
     }
 
     private List<TestCharger> curtailChargers(ChargerQuirk quirk) {

@@ -2,6 +2,7 @@ package io.gridshed.connector.ocpp;
 
 import static io.gridshed.connector.ocpp.ChargerFixture.MIN_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
 import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
@@ -24,9 +25,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ForeignLimitsTest {
     private static final List<Integer> LIMITS_WATTS = List.of(0, MIN_WATTS, 2400, 3840);
 
+    private final OcppVersion version;
     private final ChargerFixture fixture;
 
     ForeignLimitsTest(OcppVersion version) {
+        this.version = version;
         fixture = new ChargerFixture(version);
     }
 
@@ -138,6 +141,23 @@ class ForeignLimitsTest {
         fixture.advanceSeconds(150);
 
         assertThat(charger.readPowerWatts()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A curtailment replaces the TxProfile on stack level 0",
+            withExceptions = AssertionError.class)
+    void keepsTheTransactionProfileOfAFormerSystem() {
+        assumeTrue(version == OcppVersion.V1_6);
+        TestCharger charger = fixture.connectCharger();
+        charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION, 0), createPermanentProfile(3840));
+        charger.sendCurtailment(0, 600);
+        fixture.advanceSeconds(30);
+
+        charger.sendRelease();
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(3840);
     }
 
     private static StoredProfile createPermanentProfile(int limitWatts) {

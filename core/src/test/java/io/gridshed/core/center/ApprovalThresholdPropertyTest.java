@@ -30,8 +30,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -84,6 +86,40 @@ class ApprovalThresholdPropertyTest {
                     .isLessThanOrEqualTo(THRESHOLD_DEVICE_COUNT);
             center.nowMillis += 10_000L * random.nextInt(1, 13);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A region that is cut off unnoticed keeps its share beside the redistributed ones",
+            withExceptions = AssertionError.class)
+    void curtailsAtMostTheThresholdIfAScopeNarrowsBeforeAPartitionIsNoticed() {
+        REGIONS.forEach(this::enrollDevices);
+        CreateEvent.Builder creation = CreateEvent.newBuilder();
+        REGIONS.forEach(region -> creation.putCapacityWatts(region, 1e8));
+        creation.getEventBuilder()
+                .setEventId("E0")
+                .setStartMillis(center.nowMillis)
+                .setEndMillis(center.nowMillis + 3_600_000)
+                .setTargetWatts(THRESHOLD_DEVICE_COUNT * DEVICE_WATTS);
+        submitRequest(OperatorRequest.newBuilder().setCreateEvent(creation), THRESHOLD_DEVICE_COUNT);
+        eventIds.add("E0");
+        REGIONS.forEach(center::deliverEvents);
+        REGIONS.forEach(region -> runRound(region, 0));
+
+        // West receives nothing from here on, but is not yet in cutOffRegions.
+        AmendEvent.Builder amend = AmendEvent.newBuilder().setEventId("E0");
+        for (String region : List.of("north", "south")) {
+            amend.getScopeQuoteBuilder()
+                    .putCapacityWatts(region, 1e8)
+                    .getEventBuilder()
+                    .addNamedRegions(region);
+        }
+        submitRequest(OperatorRequest.newBuilder().setAmendEvent(amend), THRESHOLD_DEVICE_COUNT);
+        center.deliverEvents("north", "south");
+        REGIONS.forEach(region -> runRound(region, 0));
+
+        assertThat(REGIONS.stream().mapToLong(this::countCurtailedDevices).sum())
+                .isLessThanOrEqualTo(THRESHOLD_DEVICE_COUNT);
     }
 
     private void enrollDevices(String region) {

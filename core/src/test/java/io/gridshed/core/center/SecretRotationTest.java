@@ -3,12 +3,16 @@ package io.gridshed.core.center;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecretRotationTest {
     private static final int NEW_SECRET_GENERATION = 1 << 16;
@@ -32,6 +36,25 @@ class SecretRotationTest {
         assertThat(getKeyGeneration(region, "removed")).isEqualTo(NEW_SECRET_GENERATION);
         assertThat(getKeyGeneration("north", "removed")).isEqualTo(NEW_SECRET_GENERATION);
         assertThat(getKeyGeneration("north", "enrolled")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only an enrolled device can get a new key", withExceptions = AssertionError.class)
+    void rotatesTheKeyOfARemovedDevice() {
+        center.importDevices("north", "", "removed");
+        center.deliverAllItems();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds("removed")));
+        center.deliverAllItems();
+        int formerGeneration = getKeyGeneration("north", "removed");
+
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("removed")));
+        center.deliverAllItems();
+
+        assertThat(getKeyGeneration("north", "removed"))
+                .as("key generation after refusal=%s", decision.getRefusal())
+                .isGreaterThan(formerGeneration);
     }
 
     private void importDevice(String region, String deviceId) {

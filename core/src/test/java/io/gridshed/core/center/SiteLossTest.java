@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,7 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.Rollback;
+import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -23,11 +25,13 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.LostResults;
+import io.gridshed.core.results.ResultVersionChains;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What survives when a cell is lost or rolled back, alone or before a restore of the center. */
 class SiteLossTest {
@@ -411,6 +415,46 @@ class SiteLossTest {
 
         assertThat(center.getCell("north").getRegistry().getDestinationRegion(center.getCellIndex("north", "d1")))
                 .isEqualTo("west");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A region acknowledges its own exemption before another site has it",
+            withExceptions = AssertionError.class)
+    void keepsARegionalExemptionThroughTheLossOfItsCell() {
+        center.importDevices("north", "h1", "d1");
+        center.deliverAllItems();
+        center.applyLocalAction(
+                "north",
+                LocalAction.newBuilder()
+                        .setAddRestriction(Restriction.newBuilder()
+                                .setRestrictionId("medical")
+                                .addDeviceIds("d1")));
+        verify(center.isExempt("north", "d1"), "device_id=d1 is not exempt before the loss");
+
+        center.rebuildCell("north");
+
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a later registry change, no cell shows that the archive is an old copy",
+            withExceptions = AssertionError.class)
+    void reusesNoPaymentRunNumberAfterARestoreFromAnOldCopyOfTheArchive() {
+        List<SnapshotRecord> oldCopy = center.state.captureSnapshot().toList();
+        OperatorRequest.Builder request = OperatorRequest.newBuilder();
+        request.getPaymentBuilder().getStartRunBuilder().setEndMillis(START_MILLIS);
+        long lostRunNumber = center.submitRequest(request.clone()).getPaymentRunNumber();
+        verify(lostRunNumber > 0, "The first payment run was refused");
+        center.deliverAllItems();
+
+        center.state = new CenterState(new ResultVersionChains());
+        oldCopy.forEach(center.state::restoreRecord);
+        center.archiveCenter();
+        center.restoreCenter();
+
+        assertThat(center.submitRequest(request).getPaymentRunNumber()).isGreaterThan(lostRunNumber);
     }
 
     private long getShadowEpoch(String region) {

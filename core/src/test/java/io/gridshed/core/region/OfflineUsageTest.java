@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import static com.google.common.base.Verify.verify;
 import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The program limits of devices that miss a command or receive it late. */
@@ -267,6 +269,26 @@ class OfflineUsageTest {
         north.addDevices("E2", 0, 1);
 
         assertThat(north.getEvent("E2").assignedDevices()).containsExactly(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A displaced device is released if its confirmation is not logged within a minute of its start_by",
+            withExceptions = AssertionError.class)
+    void keepsADisplacedDeviceThroughALongTimeWithoutALeader() {
+        north.deliverEvent(
+                createSpec("E1", 1).setEndMillis(START_MILLIS + 20_000).setRestoreWindowMillis(0));
+        north.addDevices("E1", 0);
+        north.confirmStates(0);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+        verify(north.addDevices("E2", 0).getAddedCount() == 1, "E2 has not displaced E1");
+
+        // The device confirms at once, but no leader logs that for 90 s.
+        north.advanceBy(Duration.ofSeconds(90));
+        north.confirmStates(0);
+        north.addDevices("E2", 0);
+
+        assertThat(north.getCurtailedDevices()).containsExactly(0);
     }
 
     /** Returns the length of a lease that north has issued at the start, rounded up to a second. */

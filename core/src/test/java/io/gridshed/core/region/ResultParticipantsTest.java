@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
@@ -591,6 +592,19 @@ class ResultParticipantsTest {
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4);
         assertRestatementsCredit(0, 1, 2, 3, 4, 5, 6, 7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The window ends at the cancel, also for a device that never received it",
+            withExceptions = AssertionError.class)
+    void creditsAnOfflineDeviceThatStaysCurtailedAfterACancel() {
+        startEvent(createTimedSpec("A", 0, 6));
+        advanceTo(toMillis(3));
+        isOnline = false;
+        region.deliverEvent(createTimedSpec("A", 0, 6).setRevision(2).setIsCancelled(true));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5);
     }
 
     /** Restates event A twice, after a version of method 3 that credits minutes 0 to 7. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event from 16:50 to 17:10, on a grid of 300 s. Device 0 sheds 50 Wh per interval, and device 1 is its control. */
 class LongRowTest {
@@ -49,6 +50,23 @@ class LongRowTest {
 
         assertThat(row.shedWh()).isEqualTo(200);
         assertThat(row.flags()).contains(ResultFlag.METER_BEFORE);
+    }
+
+    /** Device 0 has hourly rows, and is off from 16:00 to 18:00. Its baseline is 300 Wh per interval. */
+    @Test
+    @ExpectedToFail(value = "A long row counts whole if it overlaps the window", withExceptions = AssertionError.class)
+    void verifiesNoMoreShedThanTheBaselineOfTheWindow() {
+        var readings = new DeviceReadings.Builder();
+        for (int start = -22; start < 26; start += 12) {
+            int wattHours = start == -10 || start == 2 ? 0 : 12 * 300;
+            readings.acceptReading(start, wattHours, ReadingFlags.addIntervalCount(ReadingFlags.PRESENT, 12));
+        }
+
+        ResultRow row = verifyDevices(readings.buildReadings(0), createReadings(1, 12, 0))
+                .rows()
+                .getFirst();
+
+        assertThat(row.shedWh()).isLessThanOrEqualTo(4 * 300);
     }
 
     private static InMemoryResult verifyDevices(DeviceReadings... devices) {

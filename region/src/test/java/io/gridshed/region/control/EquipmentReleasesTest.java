@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EquipmentReleasesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -84,9 +85,31 @@ class EquipmentReleasesTest {
         assertThat(isUnreleased("joined", 1)).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A device's confirmation of its own release hides the curtailment of its new group",
+            withExceptions = AssertionError.class)
+    void countsADeviceThatWasCurtailedAloneAndThenJoinsACurtailedGroup() {
+        enrollCharger(/* isRebuild= */ false);
+        enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
+        enrollDevice("joined", "ocpp", ExpiryEnforcer.EQUIPMENT, "");
+        startEvent(0, 1);
+        confirmCommand();
+        addExemption(Restriction.newBuilder().addDeviceIds("joined"));
+        observations.recordConfirmation(1, state.getShadows().getIndex(1));
+
+        enrollDevice("joined", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
+
+        assertThat(isUnreleased("joined", 1)).isTrue();
+    }
+
     private void curtailCharger(String vendorGroup) {
         enrollCharger(/* isRebuild= */ false);
         enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, vendorGroup);
+        startEvent(0);
+    }
+
+    private void startEvent(int... deviceIndexes) {
         state.applyEntry(
                 state.getAppliedIndex() + 1,
                 RegionStateMachine.createEntry(START_MILLIS)
@@ -95,7 +118,7 @@ class EquipmentReleasesTest {
         state.applyEntry(
                 state.getAppliedIndex() + 1,
                 RegionStateMachine.createEntry(START_MILLIS)
-                        .setRound(ControlMessages.createFirstRound("peak", 0))
+                        .setRound(ControlMessages.createFirstRound("peak", deviceIndexes))
                         .build());
     }
 
