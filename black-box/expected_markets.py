@@ -78,21 +78,36 @@ def compute_baseline(market: str, get_load: Load, start_s: int, end_s: int) -> l
     return [value * (min(max(ratio, Fraction(4, 5)), Fraction(6, 5)) if market == "caiso" else ratio) for value in profile]
 
 
-def compute_hours(terms: Json, intervals: dict[int, tuple[int, int]]) -> list[Json]:
-    """Applies a resource's terms to the baseline and the load, in Wh, by the start of their reading interval."""
+def sum_dispatched_seconds(periods: list[tuple[int, int]], start_s: int) -> Fraction:
+    """Returns the length of the union of periods within the reading interval from start_s."""
+    total_ms, position_ms = 0, start_s * 1000
+    for period_start_ms, period_end_ms in sorted(periods):
+        end_ms = min(period_end_ms, (start_s + READING_INTERVAL_S) * 1000)
+        total_ms += max(0, end_ms - max(period_start_ms, position_ms))
+        position_ms = max(position_ms, end_ms)
+    return Fraction(total_ms, 1000)
+
+
+def compute_hours(terms: Json, intervals: dict[int, tuple[int, int]], periods: list[tuple[int, int]]) -> list[Json]:
+    """Applies a resource's terms to the baseline and the load, in Wh, by the start of their reading interval.
+
+    periods has the start and end, in Unix milliseconds, of each time in which the event was in force in a region.
+    """
     loss_factor, committed_w = Fraction(str(terms["loss_factor"])), Fraction(str(terms["commitment_mw"])) * 10**6
-    reductions: dict[int, dict[int, list[int]]] = defaultdict(lambda: defaultdict(list))
+    reductions: dict[int, dict[int, list[tuple[int, Fraction]]]] = defaultdict(lambda: defaultdict(list))
     for start_s, (baseline_wh, load_wh) in sorted(intervals.items()):
-        reductions[start_s // HOUR_S][start_s // MARKET_INTERVALS_S[terms["market"]]].append(baseline_wh - load_wh)
+        reduction = baseline_wh - load_wh, sum_dispatched_seconds(periods, start_s)
+        reductions[start_s // HOUR_S][start_s // MARKET_INTERVALS_S[terms["market"]]].append(reduction)
     hours = []
-    for parts in (list(by_interval.values()) for by_interval in reductions.values()):
+    for by_interval in reductions.values():
+        parts = [[reduction_wh for reduction_wh, _ in part] for part in by_interval.values()]
         performance_wh = loss_factor * sum(max(0, sum(part)) if terms["market"] == "caiso" else sum(part) for part in parts)
-        limits_wh = [committed_w * len(part) * READING_INTERVAL_S / HOUR_S for part in parts]
+        limits_wh = [committed_w * sum(seconds for _, seconds in part) / HOUR_S for part in by_interval.values()]
         delivered_wh = sum(min(max(loss_factor * sum(part), Fraction()), limit_wh) for part, limit_wh in zip(parts, limits_wh))
         hours.append(
             {
                 "performance_wh": int(math.copysign(math.floor(abs(performance_wh) + Fraction(1, 2)), performance_wh)),
-                "performance_factor": float(delivered_wh / sum(limits_wh)),
+                "performance_factor": float(delivered_wh / sum(limits_wh)) if sum(limits_wh) else 0,
             }
         )
     return hours

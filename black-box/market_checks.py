@@ -1,17 +1,20 @@
 """Market settlements, recomputed from the generated history and from what devices and meters reported."""
 
+import hashlib
 import json
 import re
 from collections import defaultdict
+from fractions import Fraction
 from functools import cache
+from itertools import combinations
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
-from expected_markets import HOUR_S, compute_baseline, compute_hours, get_history_wh
+from expected_markets import HOUR_S, compute_baseline, compute_hours, get_history_wh, sum_dispatched_seconds
 from history import History, Json, READING_INTERVAL_S, parse_time
-from result_checks import get_window
+from result_checks import get_share, get_window, is_excluded
 
 
 def is_signature_valid(history: History, signed: Json) -> bool:
@@ -48,6 +51,28 @@ def list_reported_values(history: History) -> dict[str, dict[float, int | None]]
     return values
 
 
+def find_group_members(group: Json, subject_ids: list[str]) -> tuple[str, ...]:
+    """Returns the subjects that have the group's members_hash, which names a meter by its home, or none."""
+    for members in combinations(subject_ids, group["device_count"]):
+        text = "".join(subject_id.removeprefix("m-") + "\n" for subject_id in members)
+        if hashlib.sha256(text.encode()).hexdigest() == group["members_hash"]:
+            return members
+    return ()
+
+
+def compute_group_baseline(terms: Json, members: tuple[str, ...], start_s: int, end_s: int) -> list[Fraction]:
+    floor_wh = 0 if (terms["market"], terms["source"]) == ("caiso", "premises") else -1000
+    sum_hour = cache(lambda hour: sum(max(floor_wh, get_history_wh(subject_id, hour * HOUR_S)) for subject_id in members))
+    return compute_baseline(terms["market"], lambda time: sum_hour(time // HOUR_S), start_s, end_s)
+
+
+def list_dispatched_periods(load: Json) -> list[tuple[int, int]]:
+    return [
+        (round(parse_time(period["start"]) * 1000), round(parse_time(period["end"]) * 1000))
+        for period in load["dispatched_periods"]
+    ]
+
+
 def check_summed_load(
     history: History, terms: Json, subject_ids: list[str], load: Json, values: dict[str, dict[float, int | None]]
 ) -> None:
@@ -56,18 +81,33 @@ def check_summed_load(
     if not subject_ids or not times or any(values[subject_id].get(time) is None for subject_id in subject_ids for time in times):
         return
     details = (terms["name"], subject_ids, start_s, end_s, {name: value for name, value in load.items() if name != "parameters"})
+    groups = [(group, find_group_members(group, subject_ids)) for group in load["groups"]]
+    has_each_member = sorted(subject_id for _, members in groups for subject_id in members) == subject_ids
+    history.check_case("Market: each member is in one group", has_each_member, *details)
+    if not has_each_member:
+        return
+    divisions = {str((group.get("excluded_intervals"), group.get("interval_shares"))) for group, _ in groups}
+    history.check_case("Market: members with equal shares are one meter", len(divisions) == len(groups), *details)
+    expected_wh, baseline, measured_count = [Fraction()] * len(times), [Fraction()] * len(times), 0
+    for group, members in groups:
+        shares = [Fraction() if is_excluded(group, offset) else get_share(group, offset) for offset in range(len(times))]
+        measured_count += len(members) if any(shares) else 0
+        for offset, baseline_wh in enumerate(compute_group_baseline(terms, members, start_s, end_s)):
+            baseline[offset] += shares[offset] * baseline_wh
+            expected_wh[offset] += shares[offset] * sum(values[subject_id][times[offset]] or 0 for subject_id in members)
+        is_positive = not group["adjustment"].startswith("multiply -")
+        history.check_case("Market: an adjustment ratio is not negative", is_positive, *details)
     history.check_case(
-        "Market: every member with readings is measured", load["measured_device_count"] == len(subject_ids), *details
+        "Market: every member with readings is measured", load["measured_device_count"] == measured_count, *details
     )
-    expected_wh = [sum(values[subject_id][time] or 0 for subject_id in subject_ids) for time in times]
     history.check_case(
-        "Market: the load is the sum of the members", load["intervals"]["load_wh"] == expected_wh, expected_wh, *details
+        "Market: the load is the sum of the members",
+        all(
+            abs(actual - expected) <= 0.500001 for actual, expected in zip(load["intervals"]["load_wh"], expected_wh, strict=True)
+        ),
+        [float(value) for value in expected_wh],
+        *details,
     )
-    floor_wh = 0 if (terms["market"], terms["source"]) == ("caiso", "premises") else -1000
-    sum_hour = cache(lambda hour: sum(max(floor_wh, get_history_wh(subject_id, hour * HOUR_S)) for subject_id in subject_ids))
-    is_positive = not load["adjustment"].startswith("multiply -")
-    history.check_case("Market: an adjustment ratio is not negative", is_positive, *details)
-    baseline = compute_baseline(terms["market"], lambda time: sum_hour(time // HOUR_S), start_s, end_s)
     history.check_case(
         f"Market: the {terms['market']} baseline of an interval is within 1 Wh",
         all(abs(actual - expected) <= 1 for actual, expected in zip(load["intervals"]["baseline_wh"], baseline, strict=True)),
@@ -105,25 +145,25 @@ def check_settlements(history: History) -> None:
                 performance["resource"],
             )
             intervals: dict[int, tuple[int, int]] = defaultdict(lambda: (0, 0))
+            periods = [period for load in performance["regions"].values() for period in list_dispatched_periods(load)]
             for region, load in performance["regions"].items():
                 rows = [row for row in history.initial_rows.values() if row["home_id"] in home_ids and row["region"] == region]
                 subject_ids = sorted(
                     {row["device_id"] if terms["source"] == "devices" else "m-" + row["home_id"] for row in rows}
                 )
                 start_s, end_s = get_window(load["parameters"])
-                for name in ("baseline_wh", "load_wh"):  # The series continue with the ramp-out.
-                    del load["intervals"][name][(end_s - start_s) // READING_INTERVAL_S :]
                 check_summed_load(history, terms, subject_ids, load, values)
                 for offset, (baseline_wh, load_wh) in enumerate(
                     zip(load["intervals"]["baseline_wh"], load["intervals"]["load_wh"])
                 ):
                     time = start_s + offset * READING_INTERVAL_S
-                    intervals[time] = intervals[time][0] + baseline_wh, intervals[time][1] + load_wh
-            for hour, expected in zip(performance["hours"], compute_hours(terms, intervals), strict=True):
+                    if sum_dispatched_seconds(list_dispatched_periods(load), time) or load["intervals"]["device_counts"][offset]:
+                        intervals[time] = intervals[time][0] + baseline_wh, intervals[time][1] + load_wh
+            for hour, expected in zip(performance["hours"], compute_hours(terms, intervals, periods), strict=True):
                 history.check_case(
                     "Market: an hour follows the market's rules",
                     hour["performance_wh"] == expected["performance_wh"]
-                    and abs(hour["performance_factor"] - expected["performance_factor"]) <= 0.000501,
+                    and abs((hour.get("performance_factor") or 0) - expected["performance_factor"]) <= 0.000501,
                     terms,
                     hour,
                     expected,

@@ -2,6 +2,9 @@ package io.gridshed.center.markets;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.client.markets.MarketResource;
 import io.gridshed.client.markets.MarketSettlement;
 import io.gridshed.core.results.SummedLoad;
@@ -9,10 +12,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Applies a market's rules and a resource's terms to the regions' summed loads. */
@@ -22,10 +23,17 @@ final class HourlyPerformance {
 
     /** One of the market's intervals, or one reading interval if that is longer. */
     private static final class MarketInterval {
-        private final Set<Long> readingStartSeconds = new HashSet<>();
-        private long seconds;
+        private final RangeSet<Long> dispatchedMillis = TreeRangeSet.create();
         private long baselineWh;
         private long loadWh;
+
+        /** Returns for how long the event was in force in any region. */
+        double sumDispatchedSeconds() {
+            return (double) dispatchedMillis.asRanges().stream()
+                            .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                            .sum()
+                    / 1000;
+        }
     }
 
     private HourlyPerformance() {}
@@ -34,15 +42,23 @@ final class HourlyPerformance {
         int marketSeconds = requireNonNull(resource.market()).getIntervalSeconds();
         Map<Long, Map<Long, MarketInterval>> intervalsByHour = new TreeMap<>();
         for (SummedLoad load : loads) {
+            RangeSet<Long> dispatchedMillis = TreeRangeSet.create();
+            requireNonNull(load.dispatchedPeriods())
+                    .forEach(period -> dispatchedMillis.add(Range.closedOpen(
+                            period.start().toEpochMilli(), period.end().toEpochMilli())));
             for (int offset = 0; offset < load.parameters().countWindowIntervals(); offset++) {
                 long startSeconds =
                         load.parameters().computeIntervalStart(offset).getEpochSecond();
+                RangeSet<Long> intervalMillis = dispatchedMillis.subRangeSet(Range.closedOpen(
+                        startSeconds * 1000, (startSeconds + load.parameters().intervalSeconds()) * 1000));
+                // Only a long row that overlaps an occurrence gives a pause any load.
+                if (intervalMillis.isEmpty() && load.intervals().deviceCounts().get(offset) == 0) {
+                    continue;
+                }
                 MarketInterval interval = intervalsByHour
                         .computeIfAbsent(startSeconds / HOUR_SECONDS, _ -> new TreeMap<>())
                         .computeIfAbsent(startSeconds / marketSeconds, _ -> new MarketInterval());
-                interval.seconds += interval.readingStartSeconds.add(startSeconds)
-                        ? load.parameters().intervalSeconds()
-                        : 0;
+                interval.dispatchedMillis.addAll(intervalMillis);
                 interval.baselineWh += load.intervals().baselineWh().get(offset);
                 interval.loadWh += load.intervals().loadWh().get(offset);
             }
@@ -69,15 +85,15 @@ final class HourlyPerformance {
             deliveredWh += Math.clamp(
                     (double) differenceWh * lossFactor.doubleValue(),
                     0,
-                    committedWhPerSecond * (double) interval.seconds);
-            hour.seconds += interval.seconds;
+                    committedWhPerSecond * interval.sumDispatchedSeconds());
+            hour.dispatchedMillis.addAll(interval.dispatchedMillis);
             hour.baselineWh += interval.baselineWh;
             hour.loadWh += interval.loadWh;
         }
-        double committedWh = committedWhPerSecond * (double) hour.seconds;
+        double committedWh = committedWhPerSecond * hour.sumDispatchedSeconds();
         return new MarketSettlement.Hour(
                 start,
-                hour.seconds,
+                Math.round(hour.sumDispatchedSeconds()),
                 hour.baselineWh,
                 hour.loadWh,
                 BigDecimal.valueOf(reductionWh)

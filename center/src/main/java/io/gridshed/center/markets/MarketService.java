@@ -236,13 +236,16 @@ public final class MarketService {
         DeviceDirectory directory = replica.readState(CenterState::getDirectory);
         SummedLoadRequest.Builder request = SummedLoadRequest.newBuilder()
                 .setEventId(event.getEventId())
+                .addAllMemberHomeIds(homeIds)
                 .setMethod(new SettlementMethod(requireNonNull(resource.source()), requireNonNull(resource.method()))
                         .toString());
         HomeHistory history = replica.readState(CenterState::getHomeHistory);
         long startMillis = event.getStartMillis();
+        int deviceCount = 0;
         for (String homeId : homeIds) {
             List<Integer> devices = history.listDevices(homeId, startMillis);
             if (resource.source() == MeterSource.PREMISES) {
+                deviceCount += Math.min(1, devices.size());
                 request.setFloorsExports(requireNonNull(resource.market()).floorsExports());
                 devices.stream()
                         .min(Comparator.comparing(index -> directory
@@ -252,7 +255,7 @@ public final class MarketService {
                         .ifPresent(index -> request.addDeviceIds(directory.getDeviceId(index))
                                 .addHomeIds(homeId));
             } else {
-                devices.forEach(index -> request.addDeviceIds(directory.getDeviceId(index)));
+                deviceCount += devices.size();
             }
         }
         Map<String, SummedLoad> loads = Maps.toMap(
@@ -264,7 +267,7 @@ public final class MarketService {
                 resource,
                 homeIds.size(),
                 membersHash.hash().toString(),
-                request.getDeviceIdsCount(),
+                deviceCount,
                 loads,
                 HourlyPerformance.computeHours(resource, loads.values()));
     }

@@ -1,23 +1,30 @@
 package io.gridshed.center.markets;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridshed.client.markets.Market;
 import io.gridshed.client.markets.MarketResource;
 import io.gridshed.client.markets.MarketSettlement;
 import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.results.ParticipantPages;
 import io.gridshed.core.results.SummedLoad;
+import io.gridshed.core.results.SummedLoad.DispatchedPeriod;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.roaringbitmap.RoaringBitmap;
 
 class HourlyPerformanceTest {
     private static final Instant START = Instant.parse("2026-08-14T17:00:00Z");
@@ -42,8 +49,7 @@ class HourlyPerformanceTest {
         var resource = new MarketResource(
                 "R1", null, market, null, method, new BigDecimal("1.1"), new BigDecimal("0.006"), null);
 
-        SummedLoad load = SummedLoad.computeLoad(
-                parameters, RoaringBitmap.bitmapOf(0, 1, 5000), readings, /* floorsExports= */ false);
+        SummedLoad load = computeLoad(parameters, createMembers(0, 1, 5000), readings, /* floorsExports= */ false);
 
         assertThat(load.measuredDeviceCount()).isEqualTo(2);
         assertThat(HourlyPerformance.computeHours(resource, List.of(load)))
@@ -51,8 +57,7 @@ class HourlyPerformanceTest {
                         START, 3600, 12_000, 7200, expectedPerformanceWh, 6000, expectedFactor));
         assertThat(HourlyPerformance.computeHours(
                         resource,
-                        List.of(SummedLoad.computeLoad(
-                                parameters, new RoaringBitmap(), readings, /* floorsExports= */ false))))
+                        List.of(computeLoad(parameters, createMembers(), readings, /* floorsExports= */ false))))
                 .containsExactly(new MarketSettlement.Hour(START, 3600, 0, 0, 0, 6000, new BigDecimal("0.000")));
     }
 
@@ -72,16 +77,84 @@ class HourlyPerformanceTest {
         DeviceReadings exporter = createReadings(1);
         exporter.energyWh()[30 * DAY_INTERVAL_COUNT] = -300;
 
-        SummedLoad load = SummedLoad.computeLoad(
+        SummedLoad load = computeLoad(
                 parameters,
-                RoaringBitmap.bitmapOf(0, 1),
+                createMembers(0, 1),
                 new InMemoryReadings(List.of(createReadings(0), exporter)),
                 floorsExports);
 
         assertThat(load.intervals().loadWh().getFirst()).isEqualTo(expectedLoadWh);
     }
 
-    /** Device 5000 lacks the event's first reading. */
+    @Test
+    void commitsOnlyTheDispatchedTime() {
+        var parameters = new VerificationParameters(
+                BaselineMethod.PJM_4_OF_5,
+                START,
+                START.plusSeconds(3 * 3600),
+                300,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                45,
+                1);
+        var resource = new MarketResource(
+                "R1", null, Market.PJM, null, parameters.method(), BigDecimal.ONE, new BigDecimal("0.0036"), null);
+
+        SummedLoad load = SummedLoad.computeLoad(
+                parameters,
+                List.of(
+                        new DispatchedPeriod(START.plusSeconds(100), START.plusSeconds(2700)),
+                        new DispatchedPeriod(START.plusSeconds(7200), START.plusSeconds(10_700))),
+                new SinglePage(List.of(Participant.createMarketMeter(0, List.of(new IntervalRange(9, 24)), List.of()))),
+                String::valueOf,
+                new InMemoryReadings(List.of(createReadings(0))),
+                /* floorsExports= */ false);
+
+        assertThat(HourlyPerformance.computeHours(resource, List.of(load)))
+                .extracting(
+                        MarketSettlement.Hour::start,
+                        MarketSettlement.Hour::eventSeconds,
+                        MarketSettlement.Hour::committedWh,
+                        MarketSettlement.Hour::loadWh)
+                .containsExactly(
+                        tuple(START, 2600L, 2600L, 1800L), tuple(START.plusSeconds(7200), 3500L, 3500L, 6000L));
+    }
+
+    /** Measures an event that was in force for its whole window. */
+    static SummedLoad computeLoad(
+            VerificationParameters parameters,
+            List<Participant> members,
+            InMemoryReadings readings,
+            boolean floorsExports) {
+        return SummedLoad.computeLoad(
+                parameters,
+                List.of(new DispatchedPeriod(parameters.windowStart(), parameters.windowEnd())),
+                new SinglePage(members),
+                String::valueOf,
+                readings,
+                floorsExports);
+    }
+
+    private static List<Participant> createMembers(int... deviceIndexes) {
+        return IntStream.of(deviceIndexes)
+                .mapToObj(index -> Participant.createMarketMeter(index, List.of(), List.of()))
+                .toList();
+    }
+
+    private record SinglePage(List<Participant> members) implements ParticipantPages {
+        @Override
+        public int countPages() {
+            return 1;
+        }
+
+        @Override
+        public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
+            return members;
+        }
+    }
+
+    /** Device 5000 lacks the window's readings. */
     private static DeviceReadings createReadings(int deviceIndex) {
         var readings = new DeviceReadings.Builder();
         for (int offset = -30 * DAY_INTERVAL_COUNT; offset < 60; offset++) {
@@ -92,7 +165,7 @@ class HourlyPerformanceTest {
             } else if (Math.floorMod(offset, DAY_INTERVAL_COUNT) < 12) {
                 wattHours = (day + deviceIndex) % 2 == 0 ? 900 : 100;
             }
-            if (deviceIndex != 5000 || offset != 0) {
+            if (deviceIndex != 5000 || offset < 0 || offset >= 12) {
                 readings.acceptReading(offset, wattHours, ReadingFlags.PRESENT);
             }
         }

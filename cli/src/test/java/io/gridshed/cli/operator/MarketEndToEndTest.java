@@ -40,8 +40,9 @@ class MarketEndToEndTest {
                     writeFile("home_id\nhome-a\nhome-b\nhome-c\nhome-d\n"));
             cluster.runForJson(
                     "resource set R2 --market caiso --from 2021-01-01 --add-homes", writeFile("home_id\nhome-c\n"));
+            // The commitment begins when the region has the event, so the start is at least one interval ahead.
             Instant start =
-                    Instant.ofEpochSecond((Instant.now().getEpochSecond() / INTERVAL_SECONDS + 1) * INTERVAL_SECONDS);
+                    Instant.ofEpochSecond((Instant.now().getEpochSecond() / INTERVAL_SECONDS + 2) * INTERVAL_SECONDS);
             cluster.runForJson(
                     "event create --event-id E1 --target-mw 0.01 --duration 10s --restore-window 0s --confirm --start",
                     start);

@@ -34,7 +34,7 @@ public record MarketSettlement(
             List<Hour> hours) {}
 
     /**
-     * The part of one clock hour that lies in the event's window.
+     * The part of one clock hour in which the event was in force.
      *
      * @param performanceWh the reduction under the market's rules, times the loss factor
      * @param performanceFactor the time-weighted mean of performance over commitment, which is limited to 0..1 in each of the market's intervals

@@ -198,7 +198,7 @@ public final class EventParticipants implements ParticipantPages {
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         DeviceRecord record = enrolled.getRecord();
 
-        List<IntervalRange> unowned = listUnownedIntervals(deviceIndex);
+        List<IntervalRange> unowned = listUnownedIntervals(registry, parameters, deviceIndex);
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
         List<IntervalRange> excluded = mergeRanges(Iterables.concat(shares.excludedIntervals(), unowned));
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
@@ -240,7 +240,8 @@ public final class EventParticipants implements ParticipantPages {
     }
 
     /** Covers the baseline days too, since the store can hold readings that only waited there for their owner. */
-    private List<IntervalRange> listUnownedIntervals(int deviceIndex) {
+    static List<IntervalRange> listUnownedIntervals(
+            DeviceRegistry registry, VerificationParameters parameters, int deviceIndex) {
         OwnershipPeriods periods = registry.getOwnershipPeriods(deviceIndex);
         if (periods.equals(OwnershipPeriods.ALWAYS_LOCAL)) {
             return List.of();

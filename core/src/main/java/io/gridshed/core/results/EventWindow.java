@@ -98,14 +98,29 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                         Range.closedOpen(revision.timeMillis(), revision.spec().getStartMillis()));
             }
         }
-        RangeSet<Long> occurrences = TreeRangeSet.create();
-        CommandTimes.splitByOccurrence(event).values().stream()
-                .filter(times -> times.getStartMillis() < times.getEndMillis())
-                .forEach(times -> occurrences.add(Range.closedOpen(times.getStartMillis(), times.getEndMillis())));
+        RangeSet<Long> occurrences = findOccurrences(event);
         if (!occurrences.isEmpty()) {
             pauses.addAll(occurrences.complement().subRangeSet(occurrences.span()));
         }
         return pauses;
+    }
+
+    private static RangeSet<Long> findOccurrences(RegionEvent event) {
+        RangeSet<Long> occurrences = TreeRangeSet.create();
+        CommandTimes.splitByOccurrence(event).values().stream()
+                .filter(times -> times.getStartMillis() < times.getEndMillis())
+                .forEach(times -> occurrences.add(Range.closedOpen(times.getStartMillis(), times.getEndMillis())));
+        return occurrences;
+    }
+
+    /** Returns the times in which {@code event} was in force, without rounding. */
+    public static List<SummedLoad.DispatchedPeriod> listDispatchedPeriods(RegionEvent event) {
+        RangeSet<Long> dispatched = findOccurrences(event);
+        dispatched.removeAll(findPauses(event));
+        return dispatched.asRanges().stream()
+                .map(range -> new SummedLoad.DispatchedPeriod(
+                        Instant.ofEpochMilli(range.lowerEndpoint()), Instant.ofEpochMilli(range.upperEndpoint())))
+                .toList();
     }
 
     /** Returns the intervals of the window that lie wholly in a pause. */

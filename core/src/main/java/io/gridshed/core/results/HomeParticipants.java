@@ -165,7 +165,8 @@ public final class HomeParticipants implements ParticipantPages {
     }
 
     /** Returns the intervals in which this region had none of {@code devices}, and another may have the whole meter. */
-    private List<IntervalRange> listUnownedIntervals(int[] devices) {
+    static List<IntervalRange> listUnownedIntervals(
+            DeviceRegistry registry, VerificationParameters parameters, int[] devices) {
         if (IntStream.of(devices)
                 .mapToObj(registry::getOwnershipPeriods)
                 .anyMatch(OwnershipPeriods.ALWAYS_LOCAL::equals)) {
@@ -245,7 +246,7 @@ public final class HomeParticipants implements ParticipantPages {
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(lost, intervalShares);
         List<IntervalRange> unowned = EventParticipants.mergeRanges(Iterables.concat(
-                listUnownedIntervals(devices),
+                listUnownedIntervals(registry, parameters, devices),
                 listChangedIntervals(
                         record.getHomeId(), member.isTreated() ? selected : devices, member.isTreated(), members)));
         ownership.addExclusions(unowned, intervalShares);

@@ -1,99 +1,170 @@
 package io.gridshed.core.results;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.EventFacts;
-import io.gridshed.core.verification.InMemoryReadings;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.gridshed.core.verification.InputShape;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The summed load of a set of devices in an event's window, with the baseline of that sum. Selecting each device's own highest days
- * would bias the total upward.
+ * The load and baseline of a resource's members in an event's window. The verifier measures the members of each {@link InputShape}
+ * as one meter, because selecting each member's own highest days would bias the total upward.
  *
- * @param measuredDeviceCount the devices in the sum: those with a reading in every interval of the window, and history for a baseline
- * @param intervals from the window's start; a device count of 0 means that the sum has no baseline there
+ * @param measuredDeviceCount the members that have a baseline, and a reading that belongs to the event
+ * @param selectedDays those of the largest measured group, as is {@code adjustment}
+ * @param intervals those of the window
+ * @param dispatchedPeriods the window without its rounding and its pauses; null in an export of 44df8a5a or earlier, as is {@code groups}
  */
 public record SummedLoad(
         VerificationParameters parameters,
         int measuredDeviceCount,
         List<Integer> selectedDays,
         String adjustment,
-        IntervalSeries intervals) {
-    /** An earlier interval counts if this fraction of the devices has a reading. The others count as 0 Wh. */
-    private static final double MIN_REPORTING_FRACTION = 0.9;
+        IntervalSeries intervals,
+        @Nullable List<DispatchedPeriod> dispatchedPeriods,
+        @Nullable List<GroupResult> groups) {
+    /** A time in which the event was in force in the region. {@code end} is exclusive. */
+    public record DispatchedPeriod(Instant start, Instant end) {}
 
-    /** @param floorsExports whether each device's negative readings count as 0 */
+    /**
+     * The verifier's row for one summed meter.
+     *
+     * @param membersHash the SHA-256 of the sorted identifiers of its devices, or of its homes with the premises source, each followed
+     *     by a line feed
+     */
+    public record GroupResult(
+            int deviceCount,
+            String membersHash,
+            boolean measured,
+            List<Integer> selectedDays,
+            String adjustment,
+            Set<ResultFlag> flags,
+            List<IntervalRange> excludedIntervals,
+            List<IntervalShare> intervalShares) {}
+
+    /**
+     * @param getMemberId returns a member's identifier by its device index
+     * @param floorsExports whether each member's negative readings count as 0
+     */
     public static SummedLoad computeLoad(
-            VerificationParameters eventParameters,
-            RoaringBitmap devices,
+            VerificationParameters parameters,
+            List<DispatchedPeriod> dispatchedPeriods,
+            ParticipantPages members,
+            IntFunction<String> getMemberId,
             ReadingLoader loader,
             boolean floorsExports) {
-        VerificationParameters parameters = eventParameters.withEventFacts(EventFacts.NONE);
+        List<MeterGroup> groups = groupMembers(parameters, members, loader);
+        while (true) {
+            var readings = new GroupReadings(groups, loader, floorsExports);
+            InMemoryResult result = InMemoryResult.computeResult(parameters, createParticipants(groups), readings);
+            if (readings.getOverflowedGroups().isEmpty()) {
+                return summarizeGroups(parameters, dispatchedPeriods, groups, result, getMemberId);
+            }
+            List<MeterGroup> smallerGroups = new ArrayList<>();
+            for (int index = 0; index < groups.size(); index++) {
+                MeterGroup group = groups.get(index);
+                smallerGroups.addAll(
+                        readings.getOverflowedGroups().get(index) ? group.splitInHalves() : List.of(group));
+            }
+            groups = smallerGroups;
+        }
+    }
+
+    private static List<MeterGroup> groupMembers(
+            VerificationParameters parameters, ParticipantPages members, ReadingLoader loader) {
         var verifier = new Verifier(parameters);
-        List<int[]> measuredPages = devices.stream()
-                .mapToObj(SummedLoad::createParticipant)
-                .collect(Collectors.groupingBy(device -> device.deviceIndex() / Verifier.PAGE_SIZE))
-                .values()
-                .stream()
-                .map(page -> verifier.computeRows(page, loader, List.of()).rows().stream()
-                        .filter(row -> row.countMeasuredIntervals(parameters) == parameters.countWindowIntervals())
-                        .mapToInt(row -> row.participant().deviceIndex())
-                        .toArray())
-                .filter(page -> page.length > 0)
+        Map<InputShape, MeterGroup> groups = new LinkedHashMap<>();
+        for (int pageIndex = 0; pageIndex < members.countPages(); pageIndex++) {
+            verifier.forEachShape(
+                    members.listParticipants(pageIndex, List.of()),
+                    loader,
+                    (shape, deviceIndex) -> groups.computeIfAbsent(
+                                    shape, _ -> new MeterGroup(shape, new RoaringBitmap()))
+                            .devices()
+                            .add(deviceIndex));
+        }
+        return List.copyOf(groups.values());
+    }
+
+    private static List<Participant> createParticipants(List<MeterGroup> groups) {
+        return IntStream.range(0, groups.size())
+                .mapToObj(index -> Participant.createMarketMeter(
+                        index,
+                        groups.get(index).shape().excludedIntervals(),
+                        groups.get(index).shape().intervalShares()))
                 .toList();
-        int measuredCount = measuredPages.stream().mapToInt(page -> page.length).sum();
-        InMemoryResult result = InMemoryResult.computeResult(
-                parameters,
-                List.of(createParticipant(0)),
-                (first, end, range) -> new InMemoryReadings(
-                                List.of(sumReadings(measuredPages, measuredCount, range, loader, floorsExports)))
-                        .loadReadings(first, end, range));
-        ResultRow row = result.rows().getFirst();
+    }
+
+    private static SummedLoad summarizeGroups(
+            VerificationParameters parameters,
+            List<DispatchedPeriod> dispatchedPeriods,
+            List<MeterGroup> groups,
+            InMemoryResult result,
+            IntFunction<String> getMemberId) {
+        long[] deviceCounts = new long[parameters.countWindowIntervals()];
+        List<GroupResult> groupResults = new ArrayList<>();
+        for (ResultRow row : result.rows()) {
+            MeterGroup group = groups.get(row.participant().deviceIndex());
+            int deviceCount = group.devices().getCardinality();
+            boolean isMeasured = row.countMeasuredIntervals(parameters) > 0;
+            if (isMeasured) {
+                group.shape().usableOffsets().stream().forEach(offset -> deviceCounts[offset] += deviceCount);
+            }
+            Hasher membersHash = Hashing.sha256().newHasher();
+            group.devices().stream()
+                    .mapToObj(getMemberId)
+                    .sorted()
+                    .forEach(memberId -> membersHash.putString(memberId + "\n", UTF_8));
+            groupResults.add(new GroupResult(
+                    deviceCount,
+                    membersHash.hash().toString(),
+                    isMeasured,
+                    row.selectedDays(),
+                    row.adjustment(),
+                    row.flags(),
+                    group.shape().excludedIntervals(),
+                    group.shape().intervalShares()));
+        }
+        List<GroupResult> measured =
+                groupResults.stream().filter(GroupResult::measured).toList();
+        Optional<GroupResult> largest = measured.stream().max(Comparator.comparingInt(GroupResult::deviceCount));
+        IntervalSeries series = requireNonNull(result.summary().summarizeIntervals());
+        int start = parameters.resolveEventFacts().rampInIntervalCount();
+        int end = start + deviceCounts.length;
         return new SummedLoad(
                 parameters,
-                measuredCount,
-                row.selectedDays(),
-                row.adjustment(),
-                requireNonNull(result.summary().summarizeIntervals()));
-    }
-
-    private static DeviceReadings sumReadings(
-            List<int[]> pages, int deviceCount, IntervalRange range, ReadingLoader loader, boolean floorsExports) {
-        long[] sumsWh = new long[range.countIntervals()];
-        int[] readingCounts = new int[sumsWh.length];
-        for (int[] page : pages) {
-            ReadingBlock block = loader.loadReadings(page[0], page[page.length - 1] + 1, range);
-            for (int deviceIndex : page) {
-                for (int column = 0; block != null && column < sumsWh.length; column++) {
-                    if (ReadingFlags.isUsable(block.getFlags(deviceIndex, column))) {
-                        sumsWh[column] += Math.max(
-                                floorsExports ? 0 : Integer.MIN_VALUE, block.getEnergyWattHours(deviceIndex, column));
-                        readingCounts[column]++;
-                    }
-                }
-            }
-        }
-        var sum = new DeviceReadings.Builder();
-        for (int column = 0; column < sumsWh.length; column++) {
-            if (readingCounts[column] >= Math.max(1, MIN_REPORTING_FRACTION * deviceCount)) {
-                sum.acceptReading(range.start() + column, Math.toIntExact(sumsWh[column]), ReadingFlags.PRESENT);
-            }
-        }
-        return sum.buildReadings(0);
-    }
-
-    private static Participant createParticipant(int deviceIndex) {
-        return Participant.createUnregistered("", deviceIndex, "", 0, /* isTreated= */ true);
+                measured.stream().mapToInt(GroupResult::deviceCount).sum(),
+                largest.map(GroupResult::selectedDays).orElse(List.of()),
+                largest.map(GroupResult::adjustment).orElse(""),
+                new IntervalSeries(
+                        parameters.windowStart(),
+                        series.baselineWh().subList(start, end),
+                        series.loadWh().subList(start, end),
+                        series.shedWh().subList(start, end),
+                        Arrays.stream(deviceCounts).boxed().toList()),
+                dispatchedPeriods,
+                groupResults);
     }
 }

@@ -74,6 +74,28 @@ public record Participant(
                 List.of());
     }
 
+    /** Describes a member of a market resource, or a sum of members. It is credited whichever its arm. */
+    public static Participant createMarketMeter(
+            int index, List<IntervalRange> excludedIntervals, List<IntervalShare> intervalShares) {
+        return new Participant(
+                "",
+                index,
+                "",
+                "",
+                "",
+                0,
+                /* treated= */ true,
+                "",
+                excludedIntervals,
+                "metered",
+                0,
+                intervalShares,
+                List.of(),
+                /* unit= */ null,
+                /* program= */ "",
+                List.of());
+    }
+
     public Participant withUnit(@Nullable UnitSpan newUnit) {
         return new Participant(
                 deviceId,

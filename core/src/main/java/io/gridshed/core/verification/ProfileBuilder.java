@@ -66,6 +66,22 @@ final class ProfileBuilder {
         return averageDays(days, selection.weightsInTenths());
     }
 
+    /** Returns the current device's latest eligible days, and its substitutes if those are too few. It ignores their energy. */
+    List<Integer> listEligibleDays() {
+        List<Integer> daysAgo = new ArrayList<>();
+        for (ReferenceDay day : calendar.candidateDays) {
+            if (daysAgo.size() < calendar.selection.latestCount() && readEligibleDay(day) != null) {
+                daysAgo.add(day.daysAgo());
+            }
+        }
+        if (daysAgo.size() < calendar.selection.minimumCount()) {
+            calendar.substituteDays.stream()
+                    .filter(day -> readEligibleDay(day) != null)
+                    .forEach(day -> daysAgo.add(day.daysAgo()));
+        }
+        return daysAgo;
+    }
+
     private List<EligibleDay> collectLatestDays() {
         long peakEnergy = findPeakEnergy();
         List<EligibleDay> days = new ArrayList<>(calendar.selection.latestCount());

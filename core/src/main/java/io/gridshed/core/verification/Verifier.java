@@ -3,6 +3,7 @@ package io.gridshed.core.verification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,10 +85,19 @@ public final class Verifier {
         return createPageVerifier(page, loader, controlSums)::explainRow;
     }
 
+    /** Passes the shape of each participant's inputs under a day-matching method, and its device index, to {@code consumer}. */
+    public void forEachShape(List<Participant> page, ReadingLoader loader, ObjIntConsumer<InputShape> consumer) {
+        var device = new DeviceInputs(this, createPageReadings(page, loader));
+        page.forEach(
+                participant -> consumer.accept(InputShape.readShape(device, participant), participant.deviceIndex()));
+    }
+
     private PageVerifier createPageVerifier(
             List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
+        return new PageVerifier(this, createPageReadings(page, loader), controlSums);
+    }
 
-        int endDeviceIndex = page.isEmpty() ? 0 : page.getLast().deviceIndex() + 1;
-        return new PageVerifier(this, new PageReadings(loader, endDeviceIndex, days), controlSums);
+    private PageReadings createPageReadings(List<Participant> page, ReadingLoader loader) {
+        return new PageReadings(loader, page.isEmpty() ? 0 : page.getLast().deviceIndex() + 1, days);
     }
 }

@@ -11,6 +11,7 @@ import io.gridshed.core.results.HomeParticipants;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.ParticipantPages;
+import io.gridshed.core.results.ResourceMembers;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.ResultRow;
@@ -26,6 +27,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -120,11 +122,7 @@ final class VersionCalculator implements AutoCloseable {
 
     /** @param versions the event's, oldest first */
     PageSharing.Inputs createInputs(ControlCut cut, StoredReadings readings, List<PublishedVersion> versions) {
-        IntFunction<List<ResultRow>> readPublishedPage =
-                pageIndex -> Stream.of(MeterSource.PREMISES, MeterSource.DEVICES)
-                        .flatMap(source -> findNewestVersion(versions, source).stream())
-                        .flatMap(version -> version.readRows(pageIndex).stream())
-                        .toList();
+        IntFunction<List<ResultRow>> readPublishedPage = createPageReader(versions);
         DeviceRegistry registry = control.getState().getRegistry();
         VerificationParameters parameters = readings.parameters();
         var credited = cut.lost.listCreditedIntervals(parameters);
@@ -140,6 +138,26 @@ final class VersionCalculator implements AutoCloseable {
                 participants,
                 readings,
                 findNewestVersion(versions, parameters.resolveSource()).orElse(null));
+    }
+
+    /** @param versions the event's, oldest first */
+    ResourceMembers findMembers(
+            ControlCut cut, VerificationParameters parameters, List<PublishedVersion> versions, Set<String> homeIds) {
+        return new ResourceMembers(
+                cut.event,
+                cut.otherEvents,
+                control.getState().getRegistry(),
+                parameters,
+                cut.lost.listCreditedIntervals(parameters),
+                createPageReader(versions),
+                homeIds);
+    }
+
+    private static IntFunction<List<ResultRow>> createPageReader(List<PublishedVersion> versions) {
+        return pageIndex -> Stream.of(MeterSource.PREMISES, MeterSource.DEVICES)
+                .flatMap(source -> findNewestVersion(versions, source).stream())
+                .flatMap(version -> version.readRows(pageIndex).stream())
+                .toList();
     }
 
     private static Optional<PublishedVersion> findNewestVersion(List<PublishedVersion> versions, MeterSource source) {

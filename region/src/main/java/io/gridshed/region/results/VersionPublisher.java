@@ -16,6 +16,7 @@ import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RegionalView;
+import io.gridshed.core.results.ResourceMembers;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultSummary;
@@ -46,16 +47,15 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,35 +156,40 @@ final class VersionPublisher implements AutoCloseable {
         });
     }
 
-    /** Sums the named devices that the region owned at the event's start. */
+    /** Measures the meters that the event's roster has in the request's homes. */
     SummedLoad computeSummedLoad(SummedLoadRequest request) {
         return runExclusively(request.getEventId(), () -> {
-            StoredReadings readings = openViewReadings(
-                    calculator.captureCut(request.getEventId(), this::hasLostVersions),
-                    SettlementMethod.parseName(request.getMethod()));
-            DeviceRegistry registry = control.getState().getRegistry();
-            var devices = new RoaringBitmap();
-            Map<Integer, String> homeIds = new HashMap<>();
-            for (int position = 0; position < request.getDeviceIdsCount(); position++) {
-                int index = registry.findDeviceIndex(request.getDeviceIds(position));
-                if (index != DeviceIdTable.NOT_FOUND
-                        && registry.isOwnedAt(
-                                index, readings.parameters().windowStart().toEpochMilli())) {
-                    devices.add(index);
-                    homeIds.put(index, position < request.getHomeIdsCount() ? request.getHomeIds(position) : "");
-                }
-            }
-            ReadingSource meters = readings.parameters().resolveSource() == MeterSource.DEVICES
+            VersionCalculator.ControlCut cut = calculator.captureCut(request.getEventId(), this::hasLostVersions);
+            StoredReadings readings = openViewReadings(cut, SettlementMethod.parseName(request.getMethod()));
+            VerificationParameters parameters = readings.parameters();
+            ResourceMembers members = calculator.findMembers(
+                    cut, parameters, store.getVersions(request.getEventId()), listMeasuredHomes(request, parameters));
+            ReadingSource meters = parameters.resolveSource() == MeterSource.DEVICES
                     ? source
-                    : premises.createHomeSource(
-                            readings.parameters().intervalSeconds(), index -> homeIds.getOrDefault(index, ""));
+                    : premises.createHomeSource(parameters.intervalSeconds(), members::getMemberId);
             return SummedLoad.computeLoad(
-                    readings.parameters(),
-                    devices,
-                    (first, end, range) ->
-                            readings.loadReadings(meters, first, end, devices.selectRange(first, end), range),
+                    parameters,
+                    EventWindow.listDispatchedPeriods(cut.event()),
+                    members,
+                    members::getMemberId,
+                    (first, end, range) -> readings.loadReadings(
+                            meters, first, end, members.getMeters().selectRange(first, end), range),
                     request.getFloorsExports());
         });
+    }
+
+    /** Returns the request's homes, without those whose revenue meter another region measures. */
+    private Set<String> listMeasuredHomes(SummedLoadRequest request, VerificationParameters parameters) {
+        DeviceRegistry registry = control.getState().getRegistry();
+        Set<String> homeIds = new HashSet<>(request.getMemberHomeIdsList());
+        for (int position = 0; position < request.getHomeIdsCount(); position++) {
+            int index = registry.findDeviceIndex(request.getDeviceIds(position));
+            if (index == DeviceIdTable.NOT_FOUND
+                    || !registry.isOwnedAt(index, parameters.windowStart().toEpochMilli())) {
+                homeIds.remove(request.getHomeIds(position));
+            }
+        }
+        return homeIds;
     }
 
     private StoredReadings openViewReadings(VersionCalculator.ControlCut cut, SettlementMethod method) {
