@@ -17,6 +17,8 @@ Only members with equal shapes are added, so a sum hides nothing. A sum that ove
 | One sum, of the days that every member has | A large resource has no such day |
 | One sum, with missing readings filled in | A second set of rules again, and one curtailed member would leave all unadjusted |
 
+My first version lost the rule for faulty meters, because a sum has no impossible readings (`countsNoReadingOfAFaultyMeter`).
+
 **Cost.** A region reads its whole roster for each resource, which was not measured. A member with a rare pattern of missing days is a group of its own, and has the bias of its row in a result.
 The center's directory still chooses the region that measures a revenue meter, and gives `device_count`. A device that changes homes during the event counts whole for its first.
 

@@ -121,6 +121,32 @@ class HourlyPerformanceTest {
                         tuple(START, 2600L, 2600L, 1800L), tuple(START.plusSeconds(7200), 3500L, 3500L, 6000L));
     }
 
+    @Test
+    void countsNoReadingOfAFaultyMeter() {
+        var parameters = new VerificationParameters(
+                BaselineMethod.PJM_4_OF_5,
+                START,
+                START.plusSeconds(3600),
+                300,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                45,
+                1);
+        DeviceReadings faulty = createReadings(1);
+        faulty.flags()[30 * DAY_INTERVAL_COUNT] |= ReadingFlags.IMPOSSIBLE;
+        faulty.flags()[30 * DAY_INTERVAL_COUNT + 1] |= ReadingFlags.IMPOSSIBLE;
+
+        SummedLoad load = computeLoad(
+                parameters,
+                createMembers(0, 1),
+                new InMemoryReadings(List.of(createReadings(0), faulty)),
+                /* floorsExports= */ false);
+
+        assertThat(load.measuredDeviceCount()).isEqualTo(1);
+        assertThat(load.intervals().loadWh().get(2)).isEqualTo(200);
+    }
+
     /** Measures an event that was in force for its whole window. */
     static SummedLoad computeLoad(
             VerificationParameters parameters,

@@ -17,12 +17,14 @@ import org.roaringbitmap.RoaringBitmap;
 /** Presents each group as one meter, whose device index is the group's. It has a reading only where all its members have one. */
 final class GroupReadings implements ReadingLoader {
     private final List<MeterGroup> groups;
+    private final int windowIntervalCount;
     private final ReadingLoader memberLoader;
     private final boolean floorsExports;
     private final BitSet overflowedGroups = new BitSet();
 
-    GroupReadings(List<MeterGroup> groups, ReadingLoader memberLoader, boolean floorsExports) {
+    GroupReadings(List<MeterGroup> groups, int windowIntervalCount, ReadingLoader memberLoader, boolean floorsExports) {
         this.groups = groups;
+        this.windowIntervalCount = windowIntervalCount;
         this.memberLoader = memberLoader;
         this.floorsExports = floorsExports;
     }
@@ -80,12 +82,16 @@ final class GroupReadings implements ReadingLoader {
         MeterGroup group = groups.get(groupIndex);
         int memberCount = group.devices().getCardinality();
         for (int column = 0; column < sumsWh.length; column++) {
-            if (readingCounts[column] == memberCount) {
+            if (readingCounts[column] == memberCount && !rejectsOffset(group, range.start() + column)) {
                 block.addValue(groupIndex, column, narrowSum(groupIndex, sumsWh[column]), 0, 0);
             }
         }
         for (IntervalRange row : group.shape().longRows()) {
-            if (row.countIntervalsWithin(range.start(), range.end()) == row.countIntervals()) {
+            if (row.countIntervalsWithin(range.start(), range.end()) == row.countIntervals()
+                    && !group.shape()
+                            .usableOffsets()
+                            .get(Math.max(0, row.start()), row.end())
+                            .isEmpty()) {
                 int startColumn = row.start() - range.start();
                 long rowWh = Arrays.stream(sumsWh, startColumn, startColumn + row.countIntervals())
                         .sum();
@@ -99,6 +105,13 @@ final class GroupReadings implements ReadingLoader {
                                 0));
             }
         }
+    }
+
+    /** Returns whether the verifier uses no member's reading of a window interval, as with a faulty meter. The sum would not show that. */
+    private boolean rejectsOffset(MeterGroup group, int offset) {
+        return offset >= 0
+                && offset < windowIntervalCount
+                && !group.shape().usableOffsets().get(offset);
     }
 
     private int narrowSum(int groupIndex, long sumWh) {

@@ -77,7 +77,7 @@ public record SummedLoad(
             boolean floorsExports) {
         List<MeterGroup> groups = groupMembers(parameters, members, loader);
         while (true) {
-            var readings = new GroupReadings(groups, loader, floorsExports);
+            var readings = new GroupReadings(groups, parameters.countWindowIntervals(), loader, floorsExports);
             InMemoryResult result = InMemoryResult.computeResult(parameters, createParticipants(groups), readings);
             if (readings.getOverflowedGroups().isEmpty()) {
                 return summarizeGroups(parameters, dispatchedPeriods, groups, result, getMemberId);
