@@ -48,6 +48,9 @@ final class ProfileReconciler {
     /** Null while it is unknown what the charger holds. */
     private @Nullable ProfileWrite accepted;
 
+    /** The first directive of this connection. If it names an event, an earlier connection may have paused the charger. */
+    private @Nullable Directive firstDirective;
+
     private @Nullable ResumeAttempt resumeAttempt;
     private OutletMeter.@Nullable Transaction transaction;
 
@@ -107,7 +110,8 @@ final class ProfileReconciler {
     boolean isReleased() {
         return accepted != null
                 && accepted.profile() == null
-                && !(outlet.isSuspended() && resumeTracker.getEvidence() == PauseEvidence.LIKELY);
+                && !(outlet.isSuspended()
+                        && (resumeTracker.getEvidence() == PauseEvidence.LIKELY || mayHaveEarlierPause()));
     }
 
     boolean isCurtailable(long nowMillis) {
@@ -143,6 +147,9 @@ final class ProfileReconciler {
     /** Sends the call that the newest directive needs, if any, and returns whether it did. The channel must be idle. */
     boolean trySendDirective(long nowMillis) {
         Directive directive = device.findLastDirective().orElse(null);
+        if (firstDirective == null) {
+            firstDirective = directive;
+        }
         if (directive == null || isResuming(directive, nowMillis)) {
             return false;
         }
@@ -172,6 +179,12 @@ final class ProfileReconciler {
         if (foreignLimits.trySendQuery(endMillis, nowMillis)) {
             return true;
         }
+        boolean isCauseUnknown = !foreignLimits.hasSchedule() && isSuspendedByOther();
+        if (isCauseUnknown && mayHaveEarlierPause() && accepted.directive().isCurtailment()) {
+            // Wait for the release: after a resume, the curtailment's limit would override a default of 0 A for its
+            // lease.
+            return false;
+        }
         int minWatts = context.settings().getMinChargingWatts();
         int limitWatts = Math.min(
                 Math.max(device.getProfile().ratedWatts(), minWatts),
@@ -182,7 +195,7 @@ final class ProfileReconciler {
             endMillis = Math.min(endMillis, planned.endMillis());
         }
         resumeTracker.recordAttempt(endMillis);
-        if (limitWatts < minWatts || (!foreignLimits.hasSchedule() && isSuspendedByOther())) {
+        if (limitWatts < minWatts || (isCauseUnknown && !mayHaveEarlierPause())) {
             return false;
         }
         resumeAttempt = new ResumeAttempt(accepted.directive(), endMillis);
@@ -236,6 +249,13 @@ final class ProfileReconciler {
 
     private boolean isSuspendedByOther() {
         return outlet.isSuspended() && resumeTracker.getEvidence() != PauseEvidence.LIKELY;
+    }
+
+    /** Returns whether the charger was in an event before this connection, and has not charged since it connected. */
+    private boolean mayHaveEarlierPause() {
+        return resumeTracker.getEvidence() == PauseEvidence.POSSIBLE
+                && firstDirective != null
+                && !firstDirective.eventId().isEmpty();
     }
 
     private boolean isTransactionIdDue(long nowMillis) {

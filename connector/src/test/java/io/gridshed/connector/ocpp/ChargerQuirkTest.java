@@ -194,6 +194,27 @@ class ChargerQuirkTest {
         assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAChargerThatReconnectsAfterItsRelease(boolean isConnectorRestarted) {
+        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE};
+        fixture.restartConnector(quirks);
+        TestCharger charger = fixture.connectCharger(quirks);
+        charger.sendCurtailment(0, 600);
+        fixture.advanceSeconds(30);
+        charger.sendRelease();
+        fixture.advanceSeconds(3);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        if (isConnectorRestarted) {
+            fixture.restartConnector(quirks);
+        }
+        charger.openConnection();
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+    }
+
     @Test
     void resumesARemovedChargerBeforeItsConnectionCloses() {
         fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);

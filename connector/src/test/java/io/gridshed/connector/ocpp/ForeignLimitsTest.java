@@ -128,6 +128,24 @@ class ForeignLimitsTest {
     }
 
     @Test
+    void sendsOneResumingLimitAfterAReconnectAndKeepsTheDefault() {
+        TestCharger charger = fixture.createCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0), createPermanentProfile(0));
+        charger.sendCurtailment(2400, 600);
+        charger.openConnection();
+        fixture.advanceSeconds(500);
+        assertThat(charger.listSentLimits()).isEmpty();
+
+        charger.sendRelease();
+        fixture.advanceSeconds(30);
+        assertThat(charger.listSentLimits()).containsExactly(MIN_WATTS);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        fixture.advanceSeconds(1800);
+        assertThat(charger.listSentLimits()).containsExactly(MIN_WATTS);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "Without a composite schedule, a default that falls later cannot be seen",
             withExceptions = AssertionError.class)
