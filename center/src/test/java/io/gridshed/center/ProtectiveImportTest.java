@@ -106,6 +106,14 @@ class ProtectiveImportTest {
                 .hasMessageContainingAll("line 2", "'h1'", "stray");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\"Doe, John\",,2091-06-30,", "\"DOE,JOHN\",,2091-06-30,", "\"Doe, John\",,2020-06-30,"})
+    void acceptsAQuotedNameBeforeAnEmptyValueAndAnEnd(String values) throws IOException {
+        assertThat(importExemptions(services, "home_id,Name,Phone,until,Notes\nh1," + values + "\n")
+                        .outcome())
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
     @Test
     void checksTheIdentifiersOfADeviceThatIsEnrolledAgain() throws IOException {
         services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d1")));

@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.gridshed.core.format.StateVersion;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
@@ -126,7 +127,10 @@ class ArchitectureTest {
                 .isNotEmpty()
                 .doesNotHaveDuplicates()
                 .allMatch(reader -> reader.getMethodCallsFromSelf().stream()
-                        .anyMatch(call -> call.getName().matches("checkVersion|restoreVersion|advanceVersion")));
+                        .anyMatch(call -> (call.getTargetOwner().isEquivalentTo(StoredFormat.class)
+                                        || call.getTargetOwner().isEquivalentTo(StateVersion.class)
+                                        || call.getTargetOwner().getSimpleName().equals("RegionData"))
+                                && call.getName().matches("checkVersion|restoreVersion|advanceVersion")));
     }
 
     /** No node serves a state of version 5, so only the code that applies entries may ask for it. */

@@ -43,6 +43,7 @@ final class ExemptionFileParser {
     private final List<Column> reasons;
     private final Column ends;
     private final List<ZoneId> zones;
+    private final Instant now;
     private final SpellingCheck deviceSpellings;
     private final SpellingCheck homeSpellings;
 
@@ -51,7 +52,8 @@ final class ExemptionFileParser {
     private record TextRow(long lineNumber, String deviceId, String homeId, String reason, String end) {}
 
     /** @param zones the regions' time zones; an end without a UTC offset is taken in the one where it comes last */
-    ExemptionFileParser(CsvReader reader, List<ZoneId> zones) {
+    ExemptionFileParser(CsvReader reader, List<ZoneId> zones, Instant now) {
+        this.now = now;
         this.reader = reader;
         this.zones = Optional.ofNullable(reader.getMapping().timeZone())
                 .map(List::of)
@@ -132,12 +134,12 @@ final class ExemptionFileParser {
                 ends.getOptionalText());
     }
 
-    /** Throws if {@code row} is also valid as {@code other}, which protects another enrolled home or device, or the same for longer. */
+    /** Throws if {@code row} is also valid as {@code other}, which protects another enrolled home or device, or one whose end has passed in {@code row}. */
     private void checkOtherReading(TextRow row, TextRow other, @Nullable DateFormat format, DeviceDirectory directory) {
         Instant end = parseEnd(row, format).orElse(Instant.MAX);
         boolean isLonger;
         try {
-            isLonger = parseEnd(other, format).orElse(Instant.MAX).isAfter(end);
+            isLonger = parseEnd(other, format).orElse(Instant.MAX).isAfter(now) && !end.isAfter(now);
         } catch (InvalidInputException _) {
             // With an invalid end, other cannot be what the source wrote.
             return;

@@ -89,7 +89,8 @@ public final class ExemptionImporter {
         }
         try (CsvReader reader = upload.openReader(ExemptionFileParser.REQUIRED_COLUMNS)) {
             DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
-            var parser = new ExemptionFileParser(reader, listZones.get());
+            var parser = new ExemptionFileParser(
+                    reader, listZones.get(), Instant.ofEpochMilli(replica.getEarliestEpochMillis()));
             List<ExemptionFileParser.Row> rows = parser.parseRows(
                     directory, ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
             var run = new ImportRun(lifecycle, reader.getIgnoredColumns());

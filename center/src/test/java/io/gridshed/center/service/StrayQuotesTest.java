@@ -181,8 +181,9 @@ class StrayQuotesTest {
                 ExemptionFileParser.REQUIRED_COLUMNS,
                 ColumnMapping.EMPTY,
                 expectedRowCount)) {
-            for (var row :
-                    new ExemptionFileParser(reader, List.of(ZoneOffset.UTC)).parseRows(directory, Stream.empty())) {
+            for (var row : new ExemptionFileParser(
+                            reader, List.of(ZoneOffset.UTC), Instant.parse("2027-01-01T00:00:00Z"))
+                    .parseRows(directory, Stream.empty())) {
                 if (!requireNonNullElse(row.request().until(), END).isBefore(END)) {
                     row.request().homeIds().forEach(id -> ids.add("home_id=" + id));
                     row.request().deviceIds().forEach(id -> ids.add("device_id=" + id));

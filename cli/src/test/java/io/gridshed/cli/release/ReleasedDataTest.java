@@ -26,10 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a"})
 class ReleasedDataTest {
-    /** Confirmations are not stored, and a status has the present measurement only while it is fresh. Its logged ones are under {@code rebound}. */
-    private static final Pattern LIVE_FIELD = Pattern.compile(
-            ".*/unconfirmed_release_count"
-                    + "|/v1/events/\\w+#(/regions/\\d+)?/(measured_mw|margin_mw|unobserved_mw|estimated_mw|settling_mw|silent_fraction|measurement_age_ms)");
+    /** The fixture of 44df8a5a has events in their rebound. A status has the present measurement only while it is fresh. */
+    private static final Pattern PRESENT_MEASUREMENT = Pattern.compile(
+            "/v1/events/\\w+#(/regions/\\d+)?/(measured_mw|margin_mw|unobserved_mw|estimated_mw|settling_mw|silent_fraction|measurement_age_ms)");
 
     @Parameter
     String release;
@@ -150,7 +149,7 @@ class ReleasedDataTest {
         }
     }
 
-    private static void assertContains(JsonNode actual, JsonNode expected, String pointer) {
+    private void assertContains(JsonNode actual, JsonNode expected, String pointer) {
         if (expected.isObject()) {
             expected.properties()
                     .forEach(field -> assertContains(
@@ -159,7 +158,9 @@ class ReleasedDataTest {
             for (int index = 0; index < expected.size(); index++) {
                 assertContains(actual.path(index), expected.get(index), pointer + "/" + index);
             }
-        } else if (!LIVE_FIELD.matcher(pointer).matches()) {
+        } else if (!pointer.endsWith("/unconfirmed_release_count") // Confirmations are not stored.
+                && !(release.equals("44df8a5a")
+                        && PRESENT_MEASUREMENT.matcher(pointer).matches())) {
             assertThat(actual).as(pointer).isEqualTo(expected);
         }
     }

@@ -71,6 +71,10 @@ final class CsvRecords {
                     String joined = Joiner.on(separator).join(joinedParts);
                     joinedParts.clear();
                     values.add(joinedIndex, joined);
+                    // A separator before a space is punctuation, as in "Doe, John".
+                    if (values.stream().skip(1).anyMatch(value -> value.startsWith(" "))) {
+                        continue;
+                    }
                     List<String> split = new ArrayList<>(cells);
                     split.remove(index);
                     split.addAll(index, Lists.transform(values, PADDING::trimFrom));
