@@ -21,6 +21,7 @@ The lists below have every entry, by subject.
 
 ## Audits and runs at scale
 
+- [What the fixes after 44df8a5a cost](cost-of-fixes-after-44df8a5a.md)
 - [Audit of zones, lost sites, equipment, markets, sign-on and webhooks](audit-of-zones-sites-and-markets.md)
 - [Audit of payments, premises meters and access](audit-of-payments-and-access.md)
 - [Audit of sealed events, controlled returns and connectors](audit-of-sealing-returns-and-connectors.md)
