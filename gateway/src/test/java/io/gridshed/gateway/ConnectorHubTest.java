@@ -63,7 +63,18 @@ class ConnectorHubTest implements LinkStream<NodeBatch> {
         assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
                 .isEqualTo(3);
 
+        cell.log.enrollVendorDevice(3, "bolt", "g");
+        assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void countsAMemberThatHasChangedItsConnectorUntilItsVendorGroupChanges() {
         cell.log.setConnector(2, "bolt", ExpiryEnforcer.VENDOR, "g");
+        assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
+                .isEqualTo(3);
+
+        cell.log.setConnector(2, "bolt", ExpiryEnforcer.VENDOR, "");
         assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
                 .isEqualTo(2);
     }

@@ -138,6 +138,15 @@ final class MemoryControlLog {
                         .setVendorGroup(vendorGroup))));
     }
 
+    void enrollVendorDevice(int deviceIndex, String connector, String vendorGroup) {
+        appendChange(change -> change.setEnrollDevices(EnrollDevices.newBuilder()
+                .addDevices(DeviceRecord.newBuilder()
+                        .setDeviceId(getDeviceId(deviceIndex))
+                        .setConnector(connector)
+                        .setExpiryEnforcer(ExpiryEnforcer.VENDOR.ordinal())
+                        .setVendorGroup(vendorGroup))));
+    }
+
     void releaseDevice(int deviceIndex, String destinationRegion) {
         appendChange(change -> change.setReleaseDevices(ReleaseDevices.newBuilder()
                 .addDeviceIds(getDeviceId(deviceIndex))

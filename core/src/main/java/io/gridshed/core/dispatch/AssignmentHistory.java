@@ -18,12 +18,14 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
     /**
      * @param reporting the devices with a recent report
      * @param overdue the assigned devices whose command is lost, so that releasing them changes no load
+     * @param excluded the assigned devices that their connector does not command
      */
     DevicePools findPools(
             Availability availability,
             RandomizationUnits units,
             RoaringBitmap reporting,
             RoaringBitmap overdue,
+            RoaringBitmap excluded,
             long nowMillis) {
         RoaringBitmap available = RoaringBitmap.and(reporting, availability.eligible());
 
@@ -35,6 +37,8 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
         RoaringBitmap rotating = units.expandToUnits(Bitmaps.filterBitmap(
                 units.keepRepresentatives(releasable), deviceIndex -> index.isRotationDue(deviceIndex, nowMillis)));
         rotating.or(RoaringBitmap.andNot(event.assignedDevices(), units.keepWholeUnits(event.assignedDevices())));
+        // Renewed leases of a divided group would keep the exemption of a member elsewhere pending.
+        rotating.or(units.findDividedUnits(excluded));
         rotating.and(event.assignedDevices());
         releasable.andNot(rotating);
         for (AssignmentChange change : event.changes()) {

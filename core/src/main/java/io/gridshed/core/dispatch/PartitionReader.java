@@ -7,6 +7,7 @@ import io.gridshed.core.observation.Partition;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.DeviceObservation;
+import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.observation.proto.ImplausiblePowerQuery;
 import io.gridshed.core.observation.proto.ObservationAnswer;
@@ -62,10 +63,7 @@ public final class PartitionReader {
         var answer = ObservationAnswer.newBuilder();
         switch (query.getKindCase()) {
             case SAMPLE_EVENT_ID ->
-                answer.setEventAggregate(samplersByEventId
-                        .computeIfAbsent(
-                                query.getSampleEventId(), _ -> new PartitionSampler(state, overlaps, devices, settings))
-                        .sampleEvent(getEvent(query.getSampleEventId(), query), devices, reports));
+                answer.setEventAggregate(sampleEvent(getEvent(query.getSampleEventId(), query), devices, reports));
             case COUNT_EVENT_ID ->
                 answer.setEventCounts(countEventDevices(getEvent(query.getCountEventId(), query), devices, reports));
             case COUNT_HEARD_SINCE_MILLIS ->
@@ -82,6 +80,20 @@ public final class PartitionReader {
             case KIND_NOT_SET -> throw new IllegalArgumentException("query=" + query + " has no known kind");
         }
         return answer.build();
+    }
+
+    private EventAggregate sampleEvent(RegionEvent event, RoaringBitmap devices, DeviceReports reports) {
+        EventAggregate aggregate = samplersByEventId
+                .computeIfAbsent(event.getEventId(), _ -> new PartitionSampler(state, overlaps, devices, settings))
+                .sampleEvent(event, devices, reports);
+        RoaringBitmap excluded = observations.findExcludedDevices();
+        excluded.and(devices);
+        excluded.and(event.assignedDevices());
+        return excluded.isEmpty()
+                ? aggregate
+                : aggregate.toBuilder()
+                        .setExcludedDevices(Bitmaps.encodeBitmap(excluded))
+                        .build();
     }
 
     private ObservationAnswer sumHeardDevices(long sinceMillis, RoaringBitmap devices, DeviceReports reports) {

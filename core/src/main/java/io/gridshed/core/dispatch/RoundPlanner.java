@@ -341,6 +341,9 @@ public final class RoundPlanner {
                 units,
                 units.roundToUnits(state.getCandidateTable().presence().reportingDevices()),
                 overdue,
+                RoaringBitmap.or(partitions.stream()
+                        .map(partition -> Bitmaps.decodeBitmap(partition.getExcludedDevices()))
+                        .iterator()),
                 nowMillis);
         SupplyCurve supply = pools.createSupplyCurve(responses);
         double overdueWatts = sumWatts(overdue, index.getStrata(), responses, StratumResponse::additionWatts);

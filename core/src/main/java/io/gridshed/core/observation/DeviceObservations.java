@@ -190,6 +190,12 @@ public final class DeviceObservations {
         return exclusions.getOrDefault(deviceIndex, "");
     }
 
+    /** Returns a new bitmap of the devices that have an exclusion. */
+    public RoaringBitmap findExcludedDevices() {
+        return RoaringBitmap.bitmapOfUnordered(
+                exclusions.keySet().stream().mapToInt(Integer::intValue).toArray());
+    }
+
     public void recordExclusion(int deviceIndex, String exclusion) {
         if (!exclusion.isEmpty()) {
             exclusions.put(deviceIndex, exclusion);

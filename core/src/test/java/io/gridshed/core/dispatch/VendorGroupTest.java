@@ -7,12 +7,15 @@ import com.google.common.collect.Multiset;
 import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The members of each group are spread over the device indexes. */
@@ -93,6 +96,28 @@ class VendorGroupTest {
         assertThat(getAssignedDevices().first()).isGreaterThanOrEqualTo(GROUPED_COUNT);
         RandomizationUnits units = region.state.getRegistry().getUnits();
         assertThat(units.getRankKey(GROUPED_COUNT)).isNotEqualTo(units.getRankKey(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+    void releasesADividedGroupThatItsConnectorExcludes(
+            boolean isDivided, boolean isExcluded, boolean isExpectedToStayAssigned) {
+        region.advanceRound(GROUPED_COUNT);
+        region.dispatchEvent(region.createSpec("E1", GROUPED_COUNT, 95));
+        int deviceIndex = getAssignedDevices().first();
+        if (isDivided) {
+            region.enrollDevices(1, (device, _) -> device.setVendorGroup("g" + deviceIndex % GROUP_COUNT));
+            region.applyChange(RegistryChange.newBuilder()
+                    .setReleaseDevices(ReleaseDevices.newBuilder()
+                            .addDeviceIds("d" + GROUPED_COUNT)
+                            .setDestinationRegion("south")));
+        }
+        region.observations.recordExclusion(deviceIndex, isExcluded ? "a member is in another region" : "");
+        region.advanceRound(GROUPED_COUNT);
+        region.runRound("E1");
+
+        assertThat(getAssignedDevices().contains(deviceIndex)).isEqualTo(isExpectedToStayAssigned);
+        assertThat(countWholeGroups(getAssignedDevices())).isPositive();
     }
 
     private RoaringBitmap getAssignedDevices() {

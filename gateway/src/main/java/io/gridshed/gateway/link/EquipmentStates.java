@@ -35,7 +35,7 @@ final class EquipmentStates {
         this.observations = observations;
     }
 
-    /** Returns the number of the group's members, owned or not, or 0 for a device without a group. */
+    /** Returns the number of devices that a command of the group may reach, or 0 for a device without a group. */
     int getGroupSize(int deviceIndex) {
         String vendorGroup = registry.getVendorGroup(deviceIndex);
         if (vendorGroup.isEmpty()) {
@@ -50,7 +50,9 @@ final class EquipmentStates {
         return sizes.sizesByGroup()
                 .computeIfAbsent(
                         new GroupKey(registry.getConnector(deviceIndex), vendorGroup),
-                        _ -> registry.getUnits().findGroupDevices(deviceIndex).getCardinality());
+                        _ -> registry.getUnits()
+                                .findCommandRecipients(deviceIndex)
+                                .getCardinality());
     }
 
     void recordExclusion(int deviceIndex, LinkStatus status) {
