@@ -57,7 +57,8 @@ record VenReports(VenResources resources, int intervalMillis) {
             NavigableMap<Long, Reading> readings) {}
 
     /**
-     * Returns {@code report} without its unknown resources, once its readings and opt-outs are durable. An invalid one changes nothing.
+     * Returns {@code report} without its unknown and departed resources, once its readings and opt-outs are durable. An invalid one changes
+     * nothing.
      *
      * @throws CellUnavailableException if the VEN must repeat the report
      */
@@ -80,7 +81,10 @@ record VenReports(VenResources resources, int intervalMillis) {
         List<Values> parsed = new ArrayList<>();
         for (ReportResource reported : report.resources()) {
             resources.findResource(reported.resourceName()).ifPresent(resource -> {
-                known.add(reported);
+                // The state of a departed device confirms its release, but only its new region stores an opt-out.
+                if (!resource.attachment.getProfile().hasDeparted()) {
+                    known.add(reported);
+                }
                 parsed.add(parseResource(resource, reported, measuredTypes, nowMillis));
             });
         }

@@ -200,6 +200,19 @@ class VtnAdapterTest {
     }
 
     @Test
+    void omitsADepartedResourceFromTheReportResponse() throws Exception {
+        FakeDevice departed = link.enrollDevice(createProfile("d1", "", false, ORIGIN_MILLIS), "");
+        departed.setDirective(Directive.createRelease(new SequenceNumber(1, 3), ""));
+        listCurtailments();
+        String report =
+                formatReport(formatState("d0", "RUNNING_OPTED_OUT", 1), formatState("d1", "RUNNING_OPTED_OUT", 1));
+
+        assertThat(sendRequest("POST", "/reports", report, 201).findValuesAsText("resourceName"))
+                .containsExactly("d0");
+        assertThat(departed.confirmedDirectives).singleElement().matches(directive -> !directive.isCurtailment());
+    }
+
+    @Test
     void takesNoNormalStateBeforeAScheduledStartForARelease() throws Exception {
         device.setDirective(createCurtailment(2, ComfortLimit.APPLIANCE_DEFAULT, ORIGIN_MILLIS + 100_000, 600));
         listCurtailments();
