@@ -247,6 +247,11 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     @Override
     void handleState(CurrentState current, long requestSentMillis) {
         LinkCommand command = current.getCommand();
+        if (hasVendorGroupChanged(command)) {
+            // The removal starts a sweep, which announces the new profile.
+            removeAttachment(/* isRefused= */ false);
+            return;
+        }
         if (!hasSynced) {
             inheritState(current);
         }
@@ -279,6 +284,11 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     /** A pushed release has no read barrier, so it does not permit sending the curtailment that it shortens. */
     @Override
     void handlePush(LinkCommand command) {
+        if (hasVendorGroupChanged(command)) {
+            // The pushing node may be the stale side, so a read barrier decides.
+            var _ = refreshDirective();
+            return;
+        }
         long windowEndMillis = command.getWriteByMs();
         applyCommand(
                 command,
@@ -313,6 +323,14 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
         if (hasConnection) {
             context.thread().submitTask(() -> listener.handleHandover(this));
         }
+    }
+
+    /** Returns whether the adapter would send {@code command} to a group that is no longer the device's. */
+    private boolean hasVendorGroupChanged(LinkCommand command) {
+        return !hasConnection
+                && !profile.hasDeparted()
+                && command.hasVendorGroup()
+                && !command.getVendorGroup().equals(profile.vendorGroup());
     }
 
     private void failFirstSync() {

@@ -305,6 +305,37 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
     }
 
     @ParameterizedTest
+    @CsvSource({"g1,g1,true", "g1,g2,false", "g1,'',false", "'',g1,false", "'','',true"})
+    void appliesACurtailmentOnlyIfItsVendorGroupMatchesTheProfile(
+            String profileGroup, String commandGroup, boolean isExpectedApplied) {
+        link.subscribeToEnrollments(_ -> {});
+        AttachedDevice member = link.attachDevice(
+                new DeviceProfile(
+                        PROFILE.deviceId(),
+                        "north",
+                        DeviceType.EV_CHARGER,
+                        7000,
+                        MeteringKind.METERED,
+                        0,
+                        profileGroup,
+                        0),
+                this);
+        answerSyncs(createRelease(4, 0).setVendorGroup(profileGroup), 1000);
+        // The new attachment has replaced the fixture's.
+        isRemoved = false;
+        syncResponse = null;
+        LinkCommand.Builder curtailment = createCurtailment(5).setVendorGroup(commandGroup);
+
+        pushCommand(curtailment);
+        assertThat(member.findLastDirective().orElseThrow().isCurtailment()).isEqualTo(isExpectedApplied);
+        assertThat(isRemoved).isFalse();
+
+        answerSyncs(curtailment, 5000);
+        assertThat(member.findLastDirective().orElseThrow().isCurtailment()).isEqualTo(isExpectedApplied);
+        assertThat(isRemoved).isEqualTo(!isExpectedApplied);
+    }
+
+    @ParameterizedTest
     @CsvSource({"3,true,10000,true", "3,true,4000,false", "3,false,60000,false", "2,true,60000,false"})
     void requestsAHandoverOnlyIfAnotherProcessReachesTheCell(
             int silentNodeCount, boolean isOtherReady, int durationMillis, boolean isExpected) {

@@ -138,6 +138,7 @@ public final class ConnectorSession implements DeviceLink {
     LinkCommand.Builder encodeCommand(int deviceIndex, Command command, long writeDeadlineNanos) {
         return LinkCommands.encodeCommand(command)
                 .setWriteByMs(requireNonNull(clockSample).computeLowerBoundMillis(writeDeadlineNanos))
+                .setVendorGroup(registry.getVendorGroup(deviceIndex))
                 .setVendorGroupSize(requests.getEquipment().getGroupSize(deviceIndex))
                 .setKeyGeneration(registry.getKeyGeneration(deviceIndex));
     }
