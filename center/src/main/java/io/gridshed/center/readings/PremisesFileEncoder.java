@@ -87,6 +87,11 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     }
 
     @Override
+    public boolean isCorrection() {
+        return isCorrection;
+    }
+
+    @Override
     public void selectSeries(MeterKey meter, int seriesCode, long revision) {
         if (heldBytes > (meter.equals(selectedKey) ? 2 : 1) * MAX_HELD_BYTES) {
             Map<MeterKey, List<HeldSeries>> group = takeHeldSeries();

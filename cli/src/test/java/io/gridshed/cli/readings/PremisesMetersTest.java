@@ -43,6 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Premises meters through the CLI, on a real center and two regions. The property {@code premises.homeCount} scales the first test. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -304,6 +305,71 @@ class PremisesMetersTest {
         cluster.runForJson("readings import", writeReadings("w,@0,900,1,A,2", "w,@1,900,2,A,9"));
         assertThat(listNetValues("withdrawn")).containsExactly(3, 4);
         assertThat(listNetValues("withdrawn --readings-index " + index)).containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    void keepsTheChannelThatACorrectionLeavesEmpty() throws IOException {
+        registerMeters("empty-cell,empty-cell,a");
+        String header = "meter_id,interval_start,interval_seconds,import_kwh,export_kwh\n";
+        cluster.runForJson("readings import", writeFile(header + "empty-cell,@0,900,1,0.4\nempty-cell,@1,900,1,0.4\n"));
+
+        cluster.runForJson(
+                "readings correct --reason misread",
+                writeFile(header + "empty-cell,@0,900,2,\nempty-cell,@1,900,,0.1\n"));
+
+        assertThat(listNetValues("empty-cell")).containsExactly(1600, 900);
+    }
+
+    @Test
+    void readsAnEmptyImportAsZeroOnlyBesideANonzeroExport() throws IOException {
+        registerMeters("solar,solar,a");
+
+        cluster.runForJson("readings import", writeFile("""
+                meter_id,interval_start,interval_seconds,import_kwh,export_kwh
+                solar,@0,900,1,
+                solar,@1,900,,0.4
+                solar,@2,900,,0
+                solar,@3,900,,
+                """));
+
+        assertThat(listNetValues("solar")).containsExactly(1000, -400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"import,net", "net,import", "net,net", "import,import"})
+    void reportsAReadingWithoutARevisionThatAWithdrawalOutranks(String missingDirection, String direction)
+            throws IOException {
+        String id = "gap-" + missingDirection + "-" + direction;
+        registerMeters("%s,%<s,a".formatted(id));
+        String header = "meter_id,interval_start,interval_seconds,wh,direction";
+        cluster.runForJson(
+                "readings import", writeFile(header + ",revision\n" + id + ",@0,900,," + missingDirection + ",5\n"));
+        Path file = writeFile(header + "\n" + id + ",@0,900,700," + direction + "\n");
+
+        var output = cluster.runCli("readings import", file);
+
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("1 conflicted", "line 2", "readings correct");
+        cluster.runForJson("readings correct --reason gap", file);
+        assertThat(listNetValues(id)).containsExactly(700);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A sum of short intervals has the highest revision of its parts, which hides newer revisions of the others",
+            withExceptions = AssertionError.class)
+    void storesOrReportsANewerRevisionOfAShortInterval() throws IOException {
+        registerMeters("parts,parts,a");
+        String rows = "parts,@0,300,%s\nparts," + start.plusSeconds(300) + ",300,%s\nparts," + start.plusSeconds(600)
+                + ",300,%s";
+        cluster.runForJson("readings import", writeReadings(rows.formatted("110,A,3", "100,A,1", "100,A,1")));
+
+        var output = cluster.runCli("readings import", writeReadings(rows.formatted("105,A,2", "500,A,2", "500,A,2")));
+
+        if (output.exitStatus() != ExitStatus.FAILURE) {
+            assertThat(listNetValues("parts")).containsExactly(1110);
+        }
     }
 
     @Test

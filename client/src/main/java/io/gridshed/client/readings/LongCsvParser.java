@@ -36,6 +36,7 @@ final class LongCsvParser {
 
     private final CsvReader reader;
     private final ValueBlock sink;
+    private final boolean isCorrection;
     private final MeterColumns series;
     private final EnergyColumns energy;
     private final EnergyColumns.Values values;
@@ -61,10 +62,12 @@ final class LongCsvParser {
     private LongCsvParser(
             CsvReader reader,
             ValueBlock sink,
+            boolean isCorrection,
             ClockChangeResolver clockChanges,
             Map<List<String>, Interval> intervalsByText) {
         this.reader = reader;
         this.sink = sink;
+        this.isCorrection = isCorrection;
         this.clockChanges = clockChanges;
         this.intervalsByText = intervalsByText;
         series = new MeterColumns(reader, sink);
@@ -92,9 +95,12 @@ final class LongCsvParser {
                 new ClockChangeResolver(requireNonNullElse(source.mapping().timeZone(), ZoneOffset.UTC));
         Map<List<String>, Interval> intervalsByText = new ConcurrentHashMap<>();
         // The constructor checks the header, and marks the columns that it uses.
-        var _ = new LongCsvParser(file, new ValueBlock(), clockChanges, intervalsByText);
+        var _ = new LongCsvParser(file, new ValueBlock(), sink.isCorrection(), clockChanges, intervalsByText);
         ValueBlock.parseFile(
-                file, (rows, block) -> new LongCsvParser(rows, block, clockChanges, intervalsByText).readRows(), sink);
+                file,
+                (rows, block) ->
+                        new LongCsvParser(rows, block, sink.isCorrection(), clockChanges, intervalsByText).readRows(),
+                sink);
         return file.getIgnoredColumns();
     }
 
@@ -102,10 +108,10 @@ final class LongCsvParser {
         while (reader.nextRow()) {
             ReadingRows.Quality quality = energy.readQuality();
             boolean isMissing = quality == ReadingRows.Quality.MISSING
-                    || values.selectColumn().isEmpty();
+                    || (values.selectColumn().isEmpty() && values.export().isEmpty());
             // An export in local time can have empty rows for the hour that a spring clock change skips.
             if (quality == null
-                    || (isMissing
+                    || ((isMissing || (values.selectColumn().isEmpty() && !hasNonzeroExport()))
                             && ((start.isEmpty() && end.isEmpty())
                                     || getInterval().starts().isEmpty()))) {
                 sink.skipRow();
@@ -125,11 +131,19 @@ final class LongCsvParser {
         String flow = hasImportColumn && energy.readFlow().equals("net") ? "delivered" : energy.readFlow();
         LongSupplier orderedStart =
                 interval.isNearClockChange() ? deferStart(flow + series.getId(), interval, time) : null;
-        addValue(flow, values.selectColumn(), interval, orderedStart, quality);
+        // An empty import is 0 only if the row shows that energy flowed in the other direction.
+        boolean isImportMissing = quality == ValueStatus.MISSING
+                || (values.selectColumn().isEmpty() && (isCorrection || energy.hasDirection() || !hasNonzeroExport()));
+        addValue(flow, values.selectColumn(), interval, orderedStart, isImportMissing ? ValueStatus.MISSING : quality);
         // With a direction column, another row can have the export.
-        if (energy.hasDirection() ? !values.export().isEmpty() : values.export().isPresent()) {
+        boolean skipsEmptyExport = energy.hasDirection() || (isCorrection && quality != ValueStatus.MISSING);
+        if (skipsEmptyExport ? !values.export().isEmpty() : values.export().isPresent()) {
             addValue("received", values.export(), interval, orderedStart, quality);
         }
+    }
+
+    private boolean hasNonzeroExport() {
+        return !values.export().isEmpty() && energy.readWattHours(values.export()) != 0;
     }
 
     /** Returns the start of the current row in epoch seconds, which is resolved at the first call. */
@@ -160,7 +174,7 @@ final class LongCsvParser {
         }
     }
 
-    /** An empty export beside an import is 0. */
+    /** An empty {@code value} is 0 unless {@code quality} is missing. */
     private double readWattHours(Column value, int quality) {
         if (quality == ValueStatus.MISSING) {
             return energy.readQuality() == ReadingRows.Quality.MISSING ? 0 : Double.NaN;

@@ -15,6 +15,11 @@ public interface MeterValueSink {
         }
     }
 
+    /** Returns whether the file is a correction, whose empty cells change nothing. */
+    default boolean isCorrection() {
+        return false;
+    }
+
     /** Sets the series of the following values. Values of a higher {@code revision} replace those of a lower one. */
     void selectSeries(MeterKey meter, int seriesCode, long revision) throws IOException;
 

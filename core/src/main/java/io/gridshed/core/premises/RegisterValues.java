@@ -55,6 +55,26 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
                 : Effect.REPEATED;
     }
 
+    /**
+     * Returns whether an imported withdrawal hides a part of a reading that has been added without a revision. Such a reading may be
+     * newer than the withdrawal, so it is not a repetition.
+     */
+    public boolean conflictsWithWithdrawal(Channel channel, long startInterval, int status, long rank) {
+        if (SeriesValues.getRevision(rank) != 0) {
+            return false;
+        }
+        int startOffset = (int) (startInterval - net.firstInterval);
+        for (int offset = startOffset; offset < startOffset + ValueStatus.getIntervalCount(status); offset++) {
+            if (isNetCounted(offset)
+                    ? net.hasWithdrawalAbove(offset, rank)
+                    : (channel != Channel.EXPORT && imported.hasWithdrawalAbove(offset, rank))
+                            || (channel != Channel.IMPORT && exported.hasWithdrawalAbove(offset, rank))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean isNetCounted(int offset) {
         return net.outranksSeries(imported, offset) && net.outranksSeries(exported, offset);
     }

@@ -81,6 +81,11 @@ public final class SeriesValues {
         return ValueStatus.getQuality(statuses[offset]) > ValueStatus.MISSING;
     }
 
+    /** Returns whether the interval has an imported withdrawal with a higher rank than {@code rank}. */
+    boolean hasWithdrawalAbove(int offset, long rank) {
+        return ValueStatus.isWithdrawal(statuses[offset]) && ranks[offset] > rank && !isCorrection(ranks[offset]);
+    }
+
     boolean outranksSeries(SeriesValues other, int offset) {
         return outranks(ranks[offset], commitIndexes[offset], other.ranks[offset], other.commitIndexes[offset]);
     }

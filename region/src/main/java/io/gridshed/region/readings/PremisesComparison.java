@@ -231,7 +231,10 @@ final class PremisesComparison {
         Channel channel = Channel.fromSeriesCode(chunk.getSeriesCode());
         boolean hasConflict = false;
         for (AddedReading reading : readings) {
-            Effect effect = reading.seriesEffect();
+            boolean isWithdrawn = hasEnergy(reading.status())
+                    && register.conflictsWithWithdrawal(
+                            channel, reading.startInterval(), reading.status(), reading.rank());
+            Effect effect = isWithdrawn ? Effect.CONFLICTED : reading.seriesEffect();
             if (effect != Effect.CONFLICTED && hasEnergy(reading.status())) {
                 Effect registerEffect =
                         register.classifyReading(channel, reading.startInterval(), reading.status(), reading.rank());
@@ -248,9 +251,11 @@ final class PremisesComparison {
                         meter,
                         chunk,
                         grid.getStartMillis(reading.startInterval()),
-                        reading.seriesEffect() == Effect.CONFLICTED
-                                ? "already has another value of the same revision"
-                                : "already has a reading of another length, or another energy in its net or directional channels");
+                        isWithdrawn
+                                ? "has no revision and needs 'readings correct', because a file with a revision left it missing"
+                                : reading.seriesEffect() == Effect.CONFLICTED
+                                        ? "already has another value of the same revision"
+                                        : "already has a reading of another length, or another energy in its net or directional channels");
             }
         }
     }
