@@ -23,6 +23,14 @@ record ReadingAdmission(ReplicatedLog log, ReadingsStateMachine state) implement
         return logInterval().thenCompose(_ -> log.appendEntry(entry));
     }
 
+    /**
+     * Returns an appender that uses {@code relay} while this node's disk is low, since another voter may have space. It too
+     * completes only once this node has applied the entry, which callers need before they await the archive.
+     */
+    EntryAppender createRelayingAppender(EntryAppender relay) {
+        return entry -> isDiskLow() ? relay.appendEntry(entry).thenCompose(_ -> log.readBarrier()) : appendEntry(entry);
+    }
+
     /** Completes once the log has this node's interval. A node with another one stops instead. */
     CompletableFuture<?> logInterval() {
         return state.isIntervalLogged()

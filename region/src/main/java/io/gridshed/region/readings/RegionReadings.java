@@ -117,7 +117,9 @@ public final class RegionReadings implements AutoCloseable {
         uploads = UploadPipeline.startPipeline(
                 context,
                 control,
-                new ReadingAdmission(log, stateMachine),
+                new ReadingAdmission(log, stateMachine)
+                        .createRelayingAppender(entry -> UploadRelay.sendToReadyVoter(
+                                context.channels().getSiteClient(context.node().site()), entry)),
                 stateMachine.getOutbox()::getSizeBytes,
                 tasks);
 

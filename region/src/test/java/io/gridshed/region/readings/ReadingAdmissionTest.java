@@ -118,6 +118,33 @@ class ReadingAdmissionTest {
         assertThat(admission.appendEntry(createUpload(GRID))).isCompleted();
     }
 
+    @Test
+    void relaysUploadsWhileTheDiskIsLowAndWaitsUntilTheyAreAppliedLocally() throws IOException {
+        ReadingsStateMachine state = createState(GRID);
+        var log = new InMemoryLog(state);
+        var barrier = new CompletableFuture<Long>();
+        List<byte[]> relayedEntries = new ArrayList<>();
+        EntryAppender appender = new ReadingAdmission(
+                        Reflection.newProxy(
+                                ReplicatedLog.class,
+                                (_, method, arguments) -> method.getName().equals("readBarrier")
+                                        ? barrier
+                                        : method.invoke(log, arguments)),
+                        state)
+                .createRelayingAppender(entry -> CompletableFuture.completedFuture(relayedEntries.add(entry)));
+        byte[] upload = createUpload(GRID);
+        assertThat(appender.appendEntry(upload)).isCompleted();
+        assertThat(relayedEntries).isEmpty();
+        isDiskLow = true;
+
+        CompletableFuture<?> result = appender.appendEntry(upload);
+
+        assertThat(relayedEntries).containsExactly(upload);
+        assertThat(result).isNotDone();
+        barrier.complete(1L);
+        assertThat(result).isCompleted();
+    }
+
     private ReadingsStateMachine createState(ReadingGrid grid) throws IOException {
         var store = new SegmentStore(
                 directory.resolve("store-" + stores.size()), grid, 1 << 20, Throwable::printStackTrace);
