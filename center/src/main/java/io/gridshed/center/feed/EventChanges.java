@@ -46,6 +46,17 @@ final class EventChanges {
                             .setHasStarted(notice.getHasStarted())
                             .build());
         }
+        if (notice.hasAudience()) {
+            // Format version 5 removed a region from the audience when it announced that region's local cancel.
+            Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
+                    .keySet()
+                    .forEach(region -> announced.putIfAbsent(
+                            region,
+                            RegionNotice.newBuilder()
+                                    .setIsCancelled(true)
+                                    .setIsClosed(true)
+                                    .build()));
+        }
         event.getSharesMap()
                 .forEach((region, share) -> computeNotice(announced.get(region), share)
                         .ifPresent(regionNotice -> present.put(region, regionNotice)));

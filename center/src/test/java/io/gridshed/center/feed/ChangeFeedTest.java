@@ -175,6 +175,35 @@ class ChangeFeedTest {
     }
 
     @Test
+    void announcesNothingToARegionWhoseLocalCancelPrecedesANoticeOfFormatVersion5() {
+        EventRecord event = createEvent("E1", nowMillis).toBuilder()
+                .putShares(
+                        "south", Share.newBuilder().setIsCancelledLocally(true).build())
+                .build();
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setFeedEntry(FeedEntry.newBuilder()
+                        .setNotice(EventNotice.newBuilder()
+                                .setEventNumber(event.getEventNumber())
+                                .setEventId("E1")
+                                .setRevision(1)
+                                .setStartMillis(event.getStartMillis())
+                                .setEndMillis(event.getEndMillis())
+                                .setAudience(Audience.newBuilder().addRegions("north"))
+                                .setHasStarted(true))));
+
+        publishTwice(
+                event.toBuilder()
+                        .setEndMillis(event.getEndMillis() + HOUR_MILLIS)
+                        .build(),
+                nowMillis);
+        publishTwice(event, event.getEndMillis());
+
+        assertThat(summarizeChanges(readFeed()))
+                .containsExactly("EVENT_RESCHEDULED 2500", "EVENT_RESCHEDULED 2500", "EVENT_ENDED 2500");
+        assertThat(feed.listOpenNotices()).isEmpty();
+    }
+
+    @Test
     void announcesAChangeOfScopeOnlyToTheHomesThatItAddsOrRemoves() {
         EventRecord event = createEvent("E1", nowMillis + HOUR_MILLIS).toBuilder()
                 .setScope(EventScope.newBuilder().addFeeders("f0"))
