@@ -63,13 +63,17 @@ public final class HomeMeasurements {
     public void addDeviceRow(ResultRow row, String program, boolean isMeasured) {
         Participant device = row.participant();
         MeasuredRow common = MeasuredRow.newBuilder().setIsMeasured(isMeasured).build();
-        addParticipant(device, program, common.toBuilder().setShedWh(row.computeOwnShedWh()));
+        addParticipant(
+                device,
+                program,
+                common.toBuilder().setShedWh(row.computeOwnShedWh()).setHasTreatedDeviceRow(device.treated()));
         for (OtherHome other : device.resolveOtherHomes()) {
             addOtherHome(
                     device,
                     other,
                     common.toBuilder()
                             .setShedWh(other.shedWh())
+                            .setHasTreatedDeviceRow(other.treated())
                             .setHasJoined(other.treated() && !other.homeId().equals(device.homeId())));
         }
     }
@@ -164,7 +168,7 @@ public final class HomeMeasurements {
     }
 
     /**
-     * The revenue meter includes every device of the home. So the home's first program with that source gets the premises figure,
+     * The revenue meter includes every device of the home. So the home's first treated program with that source gets the premises figure,
      * less what its programs with the device source measure, and further ones get 0. The device rows serve instead if the meter is
      * shared between regions, or has no row because the device came from another home during the event.
      */
@@ -187,11 +191,16 @@ public final class HomeMeasurements {
                         .filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource())
                         .mapToLong(MeasuredRow::getShedWh)
                         .sum());
+        // A premises row of manifest format 3 can name an untreated program of its home, so the device rows take
+        // precedence.
+        boolean hasTreatedDeviceRow = rows.stream().anyMatch(MeasuredRow::getHasTreatedDeviceRow);
         List<HomeLine> lines = new ArrayList<>();
         for (MeasuredRow sum : sumsByProgram.values()) {
             if (!usesDeviceRows && getRate(sum.getProgram()).getIsPremisesSource()) {
-                lines.add(createLine(sum, remainingWh, premises.getIsMeasured()));
-                remainingWh = 0;
+                boolean isTreated = hasTreatedDeviceRow ? sum.getHasTreatedDeviceRow() : sum.getIsTreated();
+                long assignedWh = isTreated ? remainingWh : 0;
+                lines.add(createLine(sum, assignedWh, premises.getIsMeasured()));
+                remainingWh -= assignedWh;
             } else {
                 lines.add(createLine(sum, sum.getShedWh(), sum.getIsMeasured()));
             }

@@ -1,12 +1,15 @@
 package io.gridshed.core.payments;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.payments.proto.LedgerLine;
 import io.gridshed.core.payments.proto.ProgramPool;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import java.util.List;
@@ -48,7 +51,37 @@ class HomeMeasurementsTest {
                 .containsExactly(expectedWh);
     }
 
+    /** A premises row of format version 3 can have the program of a device that was not curtailed. */
+    @ParameterizedTest
+    @CsvSource({"true, water, 2000", "true, battery, 2000", "false, water, 350"})
+    void assignsNoEnergyToAProgramWithoutACurtailedDevice(
+            boolean isWaterPremisesSource, String premisesRowProgram, long expectedWaterWh) {
+        var measurements = new HomeMeasurements(
+                List.of(
+                        Rate.newBuilder()
+                                .setProgram("battery")
+                                .setIsPremisesSource(true)
+                                .build(),
+                        Rate.newBuilder()
+                                .setProgram("water")
+                                .setIsPremisesSource(isWaterPremisesSource)
+                                .build()),
+                PROGRAM);
+        List<OtherHome> otherHomes =
+                List.of(new OtherHome(HOME_ID, "battery", /* treated= */ false, new IntervalRange(0, 0), 0));
+        measurements.addDeviceRow(createRow("w1", "metered", 350, otherHomes), "water", /* isMeasured= */ true);
+        measurements.addPremisesRow(createRow("w1", "premises", 2000), premisesRowProgram, /* isMeasured= */ true);
+
+        assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))
+                .extracting(LedgerLine::getProgram, LedgerLine::getMeasuredWh)
+                .containsExactly(tuple("battery", 0L), tuple("water", expectedWaterWh));
+    }
+
     private static ResultRow createRow(String deviceId, String metering, long shedWh) {
+        return createRow(deviceId, metering, shedWh, List.of());
+    }
+
+    private static ResultRow createRow(String deviceId, String metering, long shedWh, List<OtherHome> otherHomes) {
         var home = new Participant(
                 deviceId,
                 0,
@@ -65,7 +98,7 @@ class HomeMeasurementsTest {
                 List.of(),
                 /* unit= */ null,
                 PROGRAM,
-                List.of());
+                otherHomes);
         return new ResultRow(
                 home,
                 BaselineMethod.CONTROL_GROUP,
