@@ -70,6 +70,15 @@ final class RosterWriter {
                     event,
                     EventDesigns.findCandidates(round.hasDesign() ? round.getDesign() : round.getLateDesign()),
                     context);
+            // An event without entries reads as one of format version 5, in which every candidate takes part.
+            if (Precooling.getDurationMillis(event.getSpec()) > 0
+                    && !event.selectedDevices().isEmpty()
+                    && getSummary(event).entryCount == 0) {
+                appendEntry(
+                        event,
+                        RosterEntry.newBuilder().setEligibleDevices(Bitmaps.encodeBitmap(new RoaringBitmap())),
+                        context);
+            }
         }
     }
 

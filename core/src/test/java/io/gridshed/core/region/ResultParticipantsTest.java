@@ -478,6 +478,24 @@ class ResultParticipantsTest {
                 .containsExactly(tuple("h0", "other"));
     }
 
+    /** Pre-cooling is planned from minute 10. The selected devices 1 and 2 are not thermostats. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12})
+    void listsNoParticipantOfACancelledEventThatPrecooledNoDevice(int roundMinute) {
+        region.deliverEvent(createTimedSpec("A", 30, 40).setPrecoolMillis(20 * 60_000));
+        region.addRestriction(RegionFixture.createExemption("medical", "d0"));
+        advanceTo(toMillis(roundMinute));
+        region.applyRound(planSurveyedRound("A", 4, /* firstCell= */ 0, 1, 2).setNotBeforeMillis(toMillis(30)));
+        advanceTo(toMillis(15));
+        region.deliverEvent(createTimedSpec("A", 30, 40)
+                .setPrecoolMillis(20 * 60_000)
+                .setRevision(2)
+                .setIsCancelled(true));
+        region.confirmStates(1, 2);
+
+        assertThat(listRows("A")).isEmpty();
+    }
+
     @Test
     void listsTheControlsOfADayMatchingMethod() {
         region.deliverEvent(createTimedSpec("A", 0, 10));
