@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,14 +32,18 @@ final class BillingDifference {
 
     private record Payee(String accountId, String homeId, String program) {}
 
-    private record Amounts(long bookedCents, long billedCents) {
+    /** @param postRestoreCents the part of {@code bookedCents} for events that no lost run can have paid */
+    private record Amounts(long bookedCents, long postRestoreCents, long billedCents) {
         Amounts addAmounts(Amounts other) {
-            return new Amounts(bookedCents + other.bookedCents, billedCents + other.billedCents);
+            return new Amounts(
+                    bookedCents + other.bookedCents,
+                    postRestoreCents + other.postRestoreCents,
+                    billedCents + other.billedCents);
         }
 
         /** Returns the part of the billed amount that the run does not explain, such as the pay for a lost event. */
         long computeOverpaymentCents() {
-            return Math.max(0, billedCents - Math.max(0, bookedCents));
+            return Math.max(0, billedCents - Math.max(0, bookedCents - postRestoreCents));
         }
     }
 
@@ -79,19 +84,22 @@ final class BillingDifference {
                     if (!rowIndexes.get(rowIndex)) {
                         rowIndexes.set(rowIndex);
                         amountsByPayee.merge(
-                                columns.readPayee(), new Amounts(0, columns.amount.getLong()), Amounts::addAmounts);
+                                columns.readPayee(), new Amounts(0, 0, columns.amount.getLong()), Amounts::addAmounts);
                     }
                 }
             }
         }
     }
 
-    void readRunLines(InputStream lines) throws IOException {
-        try (CsvReader reader = CsvReader.openReader(lines, "run=" + runNumber, List.of("amount_cents"))) {
+    /** @param postRestoreEventIds the events that started after the restore, which explain no billed amount */
+    void readRunLines(InputStream lines, Set<String> postRestoreEventIds) throws IOException {
+        try (CsvReader reader = CsvReader.openReader(lines, "run=" + runNumber, List.of("event_id", "amount_cents"))) {
+            Column eventId = reader.getColumn("event_id");
             var columns = new PayeeColumns(reader);
             while (reader.nextRow()) {
-                amountsByPayee.merge(
-                        columns.readPayee(), new Amounts(columns.amount.getLong(), 0), Amounts::addAmounts);
+                long cents = columns.amount.getLong();
+                long postRestoreCents = postRestoreEventIds.contains(eventId.getOptionalText()) ? cents : 0;
+                amountsByPayee.merge(columns.readPayee(), new Amounts(cents, postRestoreCents, 0), Amounts::addAmounts);
             }
         }
     }

@@ -5,11 +5,15 @@ import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.OutputFiles;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.payments.PaymentRun;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,10 +59,15 @@ final class ReconcileCommand extends OperatorCommand {
             difference.readBillingExport(file);
         }
         List<Long> lostRuns = difference.listLostRuns();
-        difference.readRunLines(client.openResponse(ApiRequest.createRequest("GET", PaymentRun.LINES_PATH, runNumber)));
+        Set<String> postRestoreEventIds = lostRuns.isEmpty()
+                ? Set.of()
+                : listEventIdsSince(client, findRestoreTime(client, run, lostRuns.getLast()));
+        difference.readRunLines(
+                client.openResponse(ApiRequest.createRequest("GET", PaymentRun.LINES_PATH, runNumber)),
+                postRestoreEventIds);
         Checks.checkInput(
                 overpayments != null || difference.sumOverpaymentCents() == 0,
-                "The lost runs=%s paid %s more than run=%d books, which has omission_count=%d. Repeat the lost imports, rates and corrections, and start another run. If only lost events remain, pass --overpayments keep, or else reclaim."
+                "The lost runs=%s paid %s more than run=%d books for the events before the restore. It has omission_count=%d. Repeat the lost imports, rates and corrections, and start another run. If only lost events remain, pass --overpayments keep, or else reclaim."
                         .formatted(
                                 lostRuns,
                                 PaymentRun.formatCents(difference.sumOverpaymentCents()),
@@ -82,6 +91,27 @@ final class ReconcileCommand extends OperatorCommand {
         getErr().println("Approved run=%d, less the lost runs=%s. Give billing %s."
                 .formatted(runNumber, lostRuns, outputFile));
         return ExitStatus.SUCCESS;
+    }
+
+    /** A restore adds an empty run, which is the ledger's first one with a number above {@code lastLostNumber}. */
+    private static Instant findRestoreTime(OperatorClient client, PaymentRun reconciledRun, long lastLostNumber) {
+        PaymentRun firstRun = reconciledRun;
+        for (PaymentRun run : client.listAll(ApiRequest.createRequest("GET", PaymentRun.LIST_PATH), PaymentRun.class)) {
+            if (run.run() > lastLostNumber && run.run() < firstRun.run()) {
+                firstRun = run;
+            }
+        }
+        return firstRun.requestedAt();
+    }
+
+    private static Set<String> listEventIdsSince(OperatorClient client, Instant minStart) {
+        Set<String> eventIds = new HashSet<>();
+        for (EventSummary event : client.listAll(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class)) {
+            if (!event.start().isBefore(minStart)) {
+                eventIds.add(event.eventId());
+            }
+        }
+        return eventIds;
     }
 
     private long findLastApprovedNumber(OperatorClient client) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,13 +30,13 @@ class BillingDifferenceTest {
         readExport(lostRows);
         readExport(lostRows);
         difference.readRunLines(new ByteArrayInputStream("""
-                account_id,home_id,program,amount_cents
-                A1,paid,summer,100
-                A1,paid,summer,200
-                ,partly,summer,250
-                A5,adjusted,summer,-5
-                '=1,'=home,summer,9
-                """.getBytes(UTF_8)));
+                account_id,home_id,program,amount_cents,event_id
+                A1,paid,summer,100,e1
+                A1,paid,summer,200,
+                ,partly,summer,250,e1
+                A5,adjusted,summer,-5,e1
+                '=1,'=home,summer,9,e1
+                """.getBytes(UTF_8)), Set.of());
 
         assertThat(difference.listLostRuns()).containsExactly(2L);
         assertThat(difference.sumOverpaymentCents()).isEqualTo(50);
@@ -46,6 +47,20 @@ class BillingDifferenceTest {
                         "R900-3,900,,partly,summer,150",
                         "R900-4,900,A4,restated,summer,20");
         assertThat(writeBilling(false)).hasSize(5).contains("R900-3,900,A3,lost-event,summer,-50");
+    }
+
+    @Test
+    void explainsNoBilledAmountByAnEventAfterTheRestore() throws IOException {
+        readExport("R2-1,2,A1,H1,summer,800\n");
+        difference.readRunLines(new ByteArrayInputStream("""
+                account_id,home_id,program,amount_cents,event_id
+                A1,H1,summer,300,before-restore
+                A1,H1,summer,700,after-restore
+                """.getBytes(UTF_8)), Set.of("after-restore"));
+
+        assertThat(difference.sumOverpaymentCents()).isEqualTo(500);
+        assertThat(writeBilling(true)).containsExactly("R900-1,900,A1,H1,summer,700");
+        assertThat(writeBilling(false)).containsExactly("R900-1,900,A1,H1,summer,200");
     }
 
     @Test
