@@ -48,6 +48,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -196,6 +197,13 @@ final class SiteRestorer {
             stageLog(region, LogKind.READINGS, loadLog(region, LogKind.READINGS, readings), readings);
             return readings.listOldReadings();
         }));
+        if (getArchive(region, LogKind.CONTROL).hasDiscardedRecords()) {
+            // The control log's new generation hides its truncation from a repeated restore, so the readings that refer
+            // to
+            // discarded entries must be replaced first. Otherwise control stays first, to persist the skipped result
+            // versions.
+            Collections.swap(stagedLogs, stagedLogs.size() - 2, stagedLogs.size() - 1);
+        }
     }
 
     private void stageCenter(Set<String> restoredSites) throws IOException {

@@ -3,6 +3,7 @@ package io.gridshed.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.gridshed.archive.DirectoryStore;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +125,37 @@ class RestoreSourceEndToEndTest {
         assertThat(cluster.runCli("payment export", runNumber).exitStatus()).isOne();
         runCommand(
                 "payment approve", cluster.runForJson("payment run").get("run").asLong());
+    }
+
+    @Test
+    void truncatesTheControlLogOnlyAfterTheReadingsLog() throws IOException {
+        awaitArchive();
+        int intactCount = listControlRecords().size();
+        runCommand("device exempt d1 --reason oxygen");
+        List<String> recordNames = listControlRecords();
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> listControlRecords().size() > recordNames.size());
+        eraseSite("north");
+        for (String name : recordNames.subList(intactCount, recordNames.size())) {
+            Files.write(archive.resolve("north/control/records").resolve(name), new byte[100]);
+        }
+        List<String> expectedNames = listControlRecords();
+        Path temporaryFiles = archive.resolve("north/readings/records/tmp");
+        DurableFiles.deleteTree(temporaryFiles);
+        Files.createFile(temporaryFiles);
+
+        assertThat(cluster.runCli("archive restore --accept-data-loss --site north")
+                        .exitStatus())
+                .isOne();
+
+        assertThat(listControlRecords()).isEqualTo(expectedNames);
+        Files.delete(temporaryFiles);
+        assertThat(runCommand("archive restore --accept-data-loss --site north"))
+                .contains("The changes of north/control after");
+    }
+
+    private List<String> listControlRecords() throws IOException {
+        return new DirectoryStore(archive).listNames("north/control/records", "");
     }
 
     @Test
