@@ -109,6 +109,7 @@ public final class FileArchive {
 
     /** Replaces each missing or corrupt chunk with that of {@code source}. */
     public void repairFile(StoredFile file, ObjectReader source) throws IOException {
+        boolean hasReplacedChunk = false;
         for (String key : listKeys(file)) {
             try {
                 readChunk(file, key);
@@ -120,8 +121,21 @@ public final class FileArchive {
                 byte[] content = createCipher(file).readObject(_ -> object, key);
                 store.deleteObject(key);
                 createChunk(file, key, content);
+                hasReplacedChunk = true;
             }
         }
+        if (hasReplacedChunk) {
+            store.deleteObject(formatLossKey(file));
+        }
+    }
+
+    /** Records at this location that the operator has accepted the loss of {@code file}, until {@link #repairFile} repairs it. */
+    public void acceptLoss(StoredFile file) throws IOException {
+        store.createObject(formatLossKey(file), "The loss of this file was accepted.\n".getBytes(UTF_8));
+    }
+
+    public boolean isLossAccepted(StoredFile file) throws IOException {
+        return store.readObject(formatLossKey(file)).isPresent();
     }
 
     /** Returns whether this location is the one for the site's files. An empty directory, as of a missing mount, is not. */
@@ -175,6 +189,11 @@ public final class FileArchive {
 
     private ArchiveCipher createCipher(StoredFile file) {
         return new ArchiveCipher(List.of(file.key.toByteArray()), site);
+    }
+
+    /** In the file's directory, so that {@link #deleteDirectory} deletes it too. */
+    private String formatLossKey(StoredFile file) {
+        return formatKey(file, 0) + ".lost";
     }
 
     private String formatKey(StoredFile file, long offset) {

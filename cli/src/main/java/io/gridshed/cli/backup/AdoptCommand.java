@@ -58,9 +58,13 @@ final class AdoptCommand implements Callable<Integer> {
                 OldReadingsArchive.openArchive(cluster, command.commandLine().getErr())) {
             checkRegionsAreWriting(location.archive());
             for (String region : location.archive().config().getRegionNames()) {
-                List<String> defects = copyFiles(location, region, location.listOldReadings(region));
+                OldReadings oldReadings = location.listOldReadings(region);
+                List<String> defects = copyFiles(location, region, oldReadings);
                 if (!defects.isEmpty()) {
                     command.commandLine().getErr().println(OldReadingsArchive.describeDefects(region, defects));
+                    if (acceptsDataLoss) {
+                        location.acceptLosses(region, oldReadings);
+                    }
                 }
                 if (defects.isEmpty() || acceptsDataLoss) {
                     location.archive().openFiles(region).createMarker();

@@ -52,7 +52,10 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
         }
     }
 
-    /** Reads every chunk, and replaces the missing and corrupt ones. Returns the defect of each file that {@code source} lacks too. */
+    /**
+     * Reads every chunk, and replaces the missing and corrupt ones. Returns the defect of each file that {@code source} lacks too,
+     * unless its loss was accepted.
+     */
     List<String> repairFiles(String region, OldReadings oldReadings, ObjectReader source) throws IOException {
         FileArchive files = archive.openFiles(region);
         var segments =
@@ -63,10 +66,32 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
                 files.repairFile(file, source);
                 segments.verifyBlocks(file);
             } catch (DamagedArchiveException e) {
-                defects.add(e.getMessage());
+                if (!reportAcceptedLoss(files, file, e)) {
+                    defects.add(e.getMessage());
+                }
             }
         }
         return defects;
+    }
+
+    /** Excludes the files that are unreadable now from the defects of later verifications and backups. */
+    void acceptLosses(String region, OldReadings oldReadings) throws IOException {
+        for (FileArchive.StoredFile file : oldReadings.files()) {
+            if (!repairFiles(region, new OldReadings(List.of(file), oldReadings.isArchiveMarked()), NO_SOURCE)
+                    .isEmpty()) {
+                archive.openFiles(region).acceptLoss(file);
+            }
+        }
+    }
+
+    /** Returns whether the loss of {@code file} was accepted, and prints {@code damage} if so. */
+    private boolean reportAcceptedLoss(FileArchive files, FileArchive.StoredFile file, DamagedArchiveException damage)
+            throws IOException {
+        boolean isAccepted = files.isLossAccepted(file);
+        if (isAccepted) {
+            progress.println("Accepted loss of old readings: " + damage.getMessage());
+        }
+        return isAccepted;
     }
 
     /** As {@link #repairFiles}, from a backup. */
@@ -99,7 +124,7 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
         archive.openFiles(region).createMarker();
     }
 
-    /** Writes the objects, which stay encrypted, to the new {@code zipFile}. Returns the number of files that it could not read. */
+    /** Writes the objects, which stay encrypted, to the new {@code zipFile}. Returns the number of unreadable files whose loss was not accepted. */
     int exportFiles(String region, OldReadings oldReadings, Path zipFile) throws IOException {
         progress.println("Reading the old readings of " + region);
         FileArchive files = archive.openFiles(region);
@@ -111,7 +136,11 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
                     files.exportFile(file, (key, content) -> writeEntry(zip, key, content));
                     missingCount--;
                 } catch (DamagedArchiveException e) {
-                    progress.println(e.getMessage());
+                    if (reportAcceptedLoss(files, file, e)) {
+                        missingCount--;
+                    } else {
+                        progress.println(e.getMessage());
+                    }
                 } catch (IOException e) {
                     // Each further file would wait for its own timeout.
                     progress.println("Cannot read the archive: " + e.getMessage());
