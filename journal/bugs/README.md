@@ -13,6 +13,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A cancel's hard end came from one center node's clock](hard-end-from-center-clock.md)
 - [A cancel's ramp or a move restarted the duration limit](duration-limit-restarts.md)
 - [A cancelled event ran again after the loss of the center and a region](cancelled-event-after-double-loss.md)
+- [A cancelled event that pre-cooled no device paid every candidate](cancelled-precooling-pays-every-candidate.md)
 - [A cell that started with clocks ahead ended timed exemptions](unconfirmed-time-ends-exemptions.md)
 - [A cell that was being rebuilt stored a moved device's earlier readings as its own](rebuilding-cell-stores-moved-readings.md)
 - [A cell that was known to run on old disks kept curtailing](rolled-back-cell-keeps-curtailing.md)
@@ -25,6 +26,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A changed season start erased counts, or reset none](season-start-and-counts.md)
 - [A charger accepted every RFID tag](charger-accepts-every-tag.md)
 - [A charger confirms its release, and its exemption stays pending](unreachable-confirmation-dropped.md)
+- [A charger that reconnected after its release stayed at 0 A](reconnected-charger-not-resumed.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
 - [A command that arrives late can break a rest or a season's count (open)](late-command-exceeds-limit.md)
 - [A connector sends a curtailment after an acknowledged cancel](curtailment-sent-after-cancel.md)
@@ -58,7 +60,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A follower voted during an append, and still acknowledged it](vote-during-append.md)
 - [A former region counted the readings of a moved device that had returned to normal](former-region-counts-returned-device.md)
 - [A former region kept a device's old meter range](former-region-meter-range.md)
+- [A former region's OpenADR server acknowledged a report that it discarded](former-region-drops-acknowledged-report.md)
 - [A former sole voter elected itself on an empty or old disk](former-sole-voter-elects-itself.md)
+- [A group curtails an exempt member that has changed its connector](connector-change-curtails-exempt-member.md)
 - [A group of two device types is selected but never commanded](mixed-group-never-commanded.md)
 - [A header with a digit passed for the first row under a title](header-taken-for-data.md)
 - [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
@@ -106,6 +110,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A proof's release time, a refused result request, and raw messages](misleading-proof-audit-and-messages.md)
 - [A quoted separator in a CSV header shifted the columns](quoted-csv-header.md)
 - [A raised duration limit made a new leader replace devices early](raised-limit-rotates-early.md)
+- [A reading for a missing interval was reported as repeated](gap-reading-reported-as-repeated.md)
 - [A readings file with two energy columns lost rows](second-energy-column-ignored.md)
 - [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
 - [A rebuilt cell did not know when it had owned a device](rebuilt-cell-forgets-moves.md)
@@ -195,6 +200,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [After a large decrease, the shed rose again on loads that do not rebound](decrease-reserve-without-rebound.md)
 - [After a rebuild, no region owned a part of a device's history](rebuild-leaves-time-without-owner.md)
 - [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
+- [After an upgrade, the feed announced an event to a region that had cancelled it](upgrade-announces-cancelled-region-again.md)
 - [Amends restarted a duration limit, or used it up](amend-restarts-duration-limit.md)
 - [An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated](openadr-secret-of-first-release.md)
 - [An added region had a ramp share of 1 W a minute](added-region-has-no-ramp-share.md)
@@ -215,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An emergency was scheduled by an unchecked clock](event-dated-by-unchecked-clock.md)
 - [An empty `start` curtailed at once](empty-string-in-request.md)
 - [An empty cell acknowledged `cancel-all`](empty-cell-acknowledges-cancel.md)
+- [An empty import or export cell lost an export](empty-cell-changes-other-channel.md)
 - [An empty row in the hour that spring skips refused the file](empty-row-in-skipped-hour.md)
 - [An equal energy was flagged as a conflict](equal-energy-flagged-as-conflict.md)
 - [An event deleted the limit that protects a charger's circuit](installed-charger-limit-deleted.md)
@@ -232,6 +239,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An exemption is acknowledged while equipment holds a curtailment](exemption-acknowledged-before-equipment-release.md)
 - [An exemption missed a second enrolled spelling of its home](exemption-misses-enrolled-spelling.md)
 - [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
+- [An exemption stays pending while a divided group is assigned](divided-group-keeps-exemption-pending.md)
 - [An exemption waited behind earlier imports and opt-outs](exemption-waits-behind-backlog.md)
 - [An export to a full disk exited with 0](export-to-full-disk.md)
 - [An extension that a partition delayed past the end was acknowledged and dropped](openadr-lost-extension.md)
@@ -283,6 +291,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Large exemptions that waited for a region made others fail with status 429](waiting-exemptions-exhaust-body-budget.md)
 - [Large requests filled the log ahead of a cancel](large-requests-delay-cancel.md)
 - [MQTT packets before the CONNACK were dropped when the client closed](early-mqtt-packets-dropped-at-close.md)
+- [Market settlements had their own rules for readings](market-second-baseline.md)
 - [More than 2 GiB of identifiers stopped every center node](identifiers-above-2-gib-stop-every-replica.md)
 - [Moved devices dropped their readings behind a full outbox](full-outbox-drops-readings.md)
 - [No cancel reached a region that only the center's leader could not reach](center-leader-without-route.md)
@@ -304,11 +313,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [One node with another reading interval stopped every voter](other-interval-stops-every-voter.md)
 - [One paused or corrupt node stopped a region's backup](backup-depends-on-one-node.md)
 - [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
+- [One voter with a low disk stored none of its devices' readings](one-low-disk-refuses-readings.md)
 - [Open seeds of the deterministic simulation](open-seeds.md)
 - [Opt-outs for one event are never freed (open)](event-opt-outs-never-freed.md)
 - [Other spellings of a home dropped its exemption](second-spelling-of-home.md)
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](uploads-without-status.md)
 - [Permitted requests exhaust a center node's heap](requests-exhaust-heap.md)
+- [Premises energy went to a program without a curtailed device](premises-energy-pays-untreated-program.md)
 - [Rare sequences of removals, moves and restores left a reading unused, or a device that ignores its region](rare-seeds-on-ownership.md)
 - [Read barriers over 200 ms stopped all curtailments](slow-barriers-stop-curtailments.md)
 - [Readings filled all voters' disks, and a shorter retention freed nothing](readings-fill-every-disk.md)
@@ -331,6 +342,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The CLI reported "nothing changed" after an attempt of unknown outcome](rejection-after-unknown-attempt.md)
 - [The CLI threw against a center of 0.1.0](client-fails-on-earlier-center.md)
 - [The OpenADR report of a lost event reached up to the rebuild](lost-event-stretches-openadr-report.md)
+- [The OpenADR server curtailed renamed groups under their former names](renamed-groups-curtail-exempt-home.md)
 - [The agent's MQTT backoff delays a cancel](mqtt-backoff-delays-cancel.md)
 - [The audit log omitted devices, and requests for a regional result](audit-log-omits-devices.md)
 - [The audit log showed a rejected request as done](audit-log-shows-held-request-as-done.md)
