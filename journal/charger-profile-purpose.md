@@ -32,8 +32,9 @@ All were judged by reasoning.
 
 - A transaction that starts offline is not limited, and one that starts online is limited a round trip later. A limit above 0 A takes one more round trip.
 - The composite schedule includes our own profile. To raise a limit, the connector therefore clears, queries and writes, so the vehicle may draw more for two round trips.
-- A charger that does not answer the mandatory `GetCompositeSchedule` remains a candidate, because the example charger of earlier releases is one. Its present draw bounds our limit. A default schedule that falls during the lease cannot be seen, and is exceeded. Nor can a default of 0 A after our pause be told from a charger that is stuck, which we resume.
-- A `TxProfile` of an earlier CSMS can exist during the one transaction in which the charger changes its CSMS.
+- A charger that does not answer the mandatory `GetCompositeSchedule` at first remained a candidate, bounded by its present draw. That [exceeded later defaults](bugs/charger-without-schedule-exceeds-default.md), so it now gets only 0 A.
+- A `TxProfile` of an earlier CSMS can exist during the one transaction in which the charger changes its CSMS. [That transaction is recognized](bugs/former-transaction-profile-replaced.md).
+- A clock that steps back while the charger is offline extends its profile. No kind of profile avoids that: a relative one counts from the transaction's start, on the same clock. It ends with the transaction.
 
 ## Runs
 

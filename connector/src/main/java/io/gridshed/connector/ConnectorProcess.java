@@ -118,6 +118,7 @@ public final class ConnectorProcess implements Closeable {
                 config.readingIntervalS(),
                 connector.settings(),
                 files,
+                directory.resolvePath("connector-cache").resolve(connector.name()),
                 link,
                 metrics);
         Adapter adapter = connector.kind().equals(ConnectorConfig.MQTT_KIND)

@@ -11,6 +11,7 @@ import java.nio.file.Path;
  * @param connectorName the value of its devices' {@code connector} column, which is the same in every region
  * @param bindAddress where the adapter listens, if it is a server
  * @param settings the connector's {@code settings} in {@code cluster.yaml}; an empty object if it has none
+ * @param cacheDirectory for what the adapter can find out again. It need not exist, and the connector's processes on one machine share it.
  */
 public record AdapterContext(
         String connectorName,
@@ -19,6 +20,7 @@ public record AdapterContext(
         int readingIntervalSeconds,
         JsonNode settings,
         CredentialFiles files,
+        Path cacheDirectory,
         CellLink link,
         MeterRegistry metrics) {
     /**

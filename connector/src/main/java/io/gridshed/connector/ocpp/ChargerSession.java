@@ -60,7 +60,7 @@ public final class ChargerSession {
     private int polledLimitWatts = Integer.MAX_VALUE;
     private boolean isHeartbeatDue;
     private boolean isReachable = true;
-    private boolean isExcluded;
+    private String exclusion = "";
     private boolean isRemoved;
     private boolean isClosed;
 
@@ -142,18 +142,19 @@ public final class ChargerSession {
         }
         readings.storeNextReadings(nowMillis);
         sendDeferredResults();
+        if (!exclusion.equals(reconciler.findExclusion())) {
+            exclusion = reconciler.findExclusion();
+            device.setExclusion(exclusion);
+        }
         if (isReachable != reconciler.isCurtailable(nowMillis)) {
             isReachable = !isReachable;
             device.setReachable(isReachable);
-        }
-        if (outlets.hasSeveralOutlets() && !isExcluded) {
-            isExcluded = true;
-            device.setExclusion("The charger has several outlets, and only one can be metered");
         }
         if (calls.isIdle()
                 && runtime.getMonotonicMillis() >= firstCallMillis
                 && !reconciler.trySendDirective(nowMillis)
                 && !setup.trySendStep(calls)
+                && !reconciler.trySendExclusionQuery(nowMillis)
                 && !reconciler.trySendResume(nowMillis)) {
             pollCharger(nowMillis);
         }

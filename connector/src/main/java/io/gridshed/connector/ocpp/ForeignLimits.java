@@ -3,15 +3,19 @@ package io.gridshed.connector.ocpp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a profile from raising a limit that another party has set. A {@code TxProfile} overrides every
- * {@code TxDefaultProfile}, so it may cover only a time in which the composite schedule allows its limit. A charger that
- * reports no composite schedule is judged by what it does without the connector's profile.
+ * Keeps a profile from raising or replacing a limit that another party has set. A {@code TxProfile} overrides every
+ * {@code TxDefaultProfile}, so above 0 A it may cover only a time in which the composite schedule allows its limit.
  */
 final class ForeignLimits {
     private static final long REFRESH_INTERVAL_MILLIS = 20_000;
 
-    /** A vehicle follows a limit within about 10 s. */
-    private static final long SETTLING_MILLIS = 15_000;
+    /** A charger that has reported no schedule is asked again after this time. */
+    private static final long RETRY_INTERVAL_MILLIS = 120_000;
+
+    private static final long TRANSACTION_HORIZON_MILLIS = 86_400_000;
+
+    /** Allows for a low supply voltage, and for a rating that is no whole current. */
+    private static final double MIN_UNLIMITED_FRACTION = 0.9;
 
     private final OcppContext context;
     private final OcppDialect dialect;
@@ -23,12 +27,19 @@ final class ForeignLimits {
 
     private long queriedEndMillis;
     private long refreshMillis;
-    private long lastLimitedMillis;
 
-    /** The last charging power without the connector's profile, or {@link MeterSample#UNKNOWN}. */
-    private int unlimitedWatts = MeterSample.UNKNOWN;
+    private final int minUnlimitedWatts;
 
-    ForeignLimits(OcppContext context, OcppDialect dialect, CallChannel calls, ChargerSetup setup) {
+    /** When {@link #trySendTransactionQuery} next asks. */
+    private long transactionQueryMillis;
+
+    private boolean hasTransactionSchedule;
+
+    /** Whether the present transaction is known to have no other profile that limits it. */
+    private boolean isTransactionUnlimited;
+
+    ForeignLimits(OcppContext context, OcppDialect dialect, CallChannel calls, ChargerSetup setup, int ratedWatts) {
+        minUnlimitedWatts = (int) (MIN_UNLIMITED_FRACTION * ratedWatts);
         this.context = context;
         this.dialect = dialect;
         this.calls = calls;
@@ -49,13 +60,60 @@ final class ForeignLimits {
         return true;
     }
 
+    /** Finds out, before any event, whether the charger reports a composite schedule. Returns whether it has sent a call. */
+    boolean trySendSupportQuery(long nowMillis) {
+        return schedule == null
+                && (refreshMillis == 0 || nowMillis >= refreshMillis + RETRY_INTERVAL_MILLIS)
+                && trySendQuery(nowMillis, nowMillis);
+    }
+
+    /** Looks for a limit that a {@code TxProfile} of another system may cause. Returns whether it has sent a call. */
+    boolean trySendTransactionQuery(long nowMillis) {
+        if (isTransactionUnlimited || nowMillis < transactionQueryMillis) {
+            return false;
+        }
+        calls.sendCall(dialect.createScheduleQuery(TRANSACTION_HORIZON_MILLIS / 1000, setup.getRateUnit()), result -> {
+            CompositeSchedule found = CompositeSchedule.parseResult(result, context.settings(), nowMillis);
+            hasTransactionSchedule = found != null;
+            isTransactionUnlimited |= found != null
+                    && found.findMinWatts(nowMillis, nowMillis + TRANSACTION_HORIZON_MILLIS) >= minUnlimitedWatts;
+            transactionQueryMillis = context.getRegionMillis() + RETRY_INTERVAL_MILLIS;
+        });
+        return true;
+    }
+
+    /** Without a schedule, only a charger that draws its rating shows that its transaction has no limit. */
+    void recordPower(int powerWatts) {
+        isTransactionUnlimited |=
+                transactionQueryMillis != 0 && !hasTransactionSchedule && powerWatts >= minUnlimitedWatts;
+    }
+
+    /** Records that the transaction's profile of stack level 0 is the connector's. */
+    void recordOwnProfile() {
+        isTransactionUnlimited = true;
+    }
+
+    void forgetTransaction() {
+        isTransactionUnlimited = false;
+        transactionQueryMillis = 0;
+    }
+
+    boolean hasQueriedTransaction() {
+        return transactionQueryMillis != 0;
+    }
+
+    boolean isTransactionUnlimited() {
+        return isTransactionUnlimited;
+    }
+
     /** The composite schedule includes the connector's own profile, so call this when that profile's limit changes. */
     void invalidateSchedule() {
         refreshMillis = 0;
     }
 
-    boolean hasSchedule() {
-        return schedule != null;
+    /** Returns whether the last query was answered without a schedule. */
+    boolean isScheduleMissing() {
+        return queriedEndMillis != 0 && schedule == null;
     }
 
     /** Returns whether the schedule has 0 A from {@code nowMillis} until just {@code endMillis}, within its rounding. */
@@ -67,41 +125,19 @@ final class ForeignLimits {
         return afterPause != null && Math.abs(afterPause.startMillis() - endMillis) < 2000;
     }
 
-    /** @param isLimited whether the charger may have an active profile of the connector */
-    void recordPower(int powerWatts, boolean isLimited, long nowMillis) {
-        if (isLimited) {
-            lastLimitedMillis = nowMillis;
-        } else if (nowMillis - lastLimitedMillis >= SETTLING_MILLIS
-                && powerWatts >= context.settings().getMinChargingWatts() / 2) {
-            unlimitedWatts = Math.max(powerWatts, context.settings().getMinChargingWatts());
-        }
-    }
-
-    /**
-     * Returns the part of {@code profile} that raises no limit, or null.
-     *
-     * @param isSuspendedByOther whether the charger withholds power, and no profile of the connector explains that
-     */
+    /** Returns the part of {@code profile} that raises no limit, or null. */
     @Nullable
-    ChargingProfile restrictProfile(ChargingProfile profile, boolean isSuspendedByOther, long nowMillis) {
-        if (schedule != null) {
-            int remainderWatts = setup.getRateUnit() == RateUnit.WATTS
-                    ? 0
-                    : profile.limitWatts() % context.settings().getWattsPerAmpere();
-            return schedule.restrictProfile(profile, profile.limitWatts() - remainderWatts, nowMillis);
-        }
-        if (isSuspendedByOther) {
-            return null;
-        }
-        return unlimitedWatts == MeterSample.UNKNOWN || unlimitedWatts >= profile.limitWatts()
-                ? profile
-                : new ChargingProfile(unlimitedWatts, profile.startMillis(), profile.endMillis());
+    ChargingProfile restrictProfile(ChargingProfile profile, long nowMillis) {
+        int remainderWatts = setup.getRateUnit() == RateUnit.WATTS
+                ? 0
+                : profile.limitWatts() % context.settings().getWattsPerAmpere();
+        return schedule == null
+                ? null
+                : schedule.restrictProfile(profile, profile.limitWatts() - remainderWatts, nowMillis);
     }
 
     /** Returns the highest limit that raises no other between the two times. */
     int findAllowedWatts(long startMillis, long endMillis) {
-        return schedule != null
-                ? schedule.findMinWatts(startMillis, endMillis)
-                : Math.max(unlimitedWatts, context.settings().getMinChargingWatts());
+        return schedule == null ? 0 : schedule.findMinWatts(startMillis, endMillis);
     }
 }

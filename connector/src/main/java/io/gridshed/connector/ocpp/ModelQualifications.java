@@ -2,15 +2,25 @@ package io.gridshed.connector.ocpp;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.Hashing;
+import io.gridshed.client.format.Mappers;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The models that may be limited to 0 A: those in the settings, and those whose expiry this process has seen work. Thread-safe. */
+/** The models that may be limited to 0 A: those in the settings, and those whose expiry a process with its directory has seen work. Thread-safe. */
 public final class ModelQualifications {
     private static final Logger LOG = LoggerFactory.getLogger(ModelQualifications.class);
 
@@ -34,11 +44,20 @@ public final class ModelQualifications {
     private final Set<ChargerModel> qualifiedModels;
     private final Map<ChargerModel, ProbeResults> resultsByModel = new HashMap<>();
 
-    ModelQualifications(List<ChargerModel> configuredModels) {
+    /** Has one file for each model that has qualified. Null if qualifications end with the process. */
+    private final @Nullable Path directory;
+
+    /** The models whose file was just looked for in vain. Another process may write it later. */
+    private final Cache<ChargerModel, Boolean> recentlyMissingModels =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).build();
+
+    ModelQualifications(List<ChargerModel> configuredModels, @Nullable Path directory) {
         qualifiedModels = new HashSet<>(configuredModels);
+        this.directory = directory;
     }
 
     synchronized boolean isQualified(ChargerModel model, String deviceId) {
+        loadQualification(model);
         ProbeResults results = resultsByModel.get(model);
         return results == null
                 ? qualifiedModels.contains(model)
@@ -74,9 +93,37 @@ public final class ModelQualifications {
                     && model.isComplete()
                     && qualifiedModels.add(model)) {
                 LOG.info(
-                        "Profiles expire on model={}. Add it to qualified_models, so that it gets 0 A at once after a restart",
+                        "Profiles expire on model={}. Add it to qualified_models, so that it gets 0 A at once on other machines",
                         model);
+                storeQualification(model);
             }
         }
+    }
+
+    private void loadQualification(ChargerModel model) {
+        if (directory != null
+                && !qualifiedModels.contains(model)
+                && recentlyMissingModels.asMap().putIfAbsent(model, true) == null
+                && Files.exists(locateFile(directory, model))) {
+            qualifiedModels.add(model);
+        }
+    }
+
+    private void storeQualification(ChargerModel model) {
+        if (directory != null) {
+            try {
+                Files.writeString(
+                        locateFile(Files.createDirectories(directory), model), Mappers.JSON.writeValueAsString(model));
+            } catch (IOException e) {
+                LOG.warn("Cannot store model={} in directory={}, so a restart repeats its probes", model, directory, e);
+            }
+        }
+    }
+
+    /** A charger names its own model, so the file's name is a hash. Its content is only for operators. */
+    private static Path locateFile(Path directory, ChargerModel model) {
+        return directory.resolve("qualified-model-"
+                + Hashing.sha256().hashString(Mappers.JSON.valueToTree(model).toString(), StandardCharsets.UTF_8)
+                + ".json");
     }
 }

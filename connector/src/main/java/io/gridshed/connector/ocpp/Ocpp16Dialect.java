@@ -2,10 +2,13 @@ package io.gridshed.connector.ocpp;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 final class Ocpp16Dialect implements OcppDialect {
+    private static final Duration MAX_TRANSACTION_DURATION = Duration.ofDays(90);
+
     @Override
     public OcppRequest createSetProfile(
             ChargingProfile profile,
@@ -26,6 +29,14 @@ final class Ocpp16Dialect implements OcppDialect {
     @Override
     public boolean requiresTransactionId() {
         return false;
+    }
+
+    /** A transaction has begun under the connector if its identifier is from {@link #createTransactionId}. */
+    @Override
+    public boolean mayReplaceTransactionProfile(@Nullable String transactionId, long nowMillis) {
+        return transactionId == null
+                || Math.abs(nowMillis / 1000 % Integer.MAX_VALUE - Long.parseLong(transactionId))
+                        > MAX_TRANSACTION_DURATION.toSeconds();
     }
 
     @Override

@@ -28,6 +28,12 @@ final class Ocpp201Dialect implements OcppDialect {
         return true;
     }
 
+    /** This version rejects a second profile of one stack level. */
+    @Override
+    public boolean mayReplaceTransactionProfile(@Nullable String transactionId, long nowMillis) {
+        return false;
+    }
+
     @Override
     public OcppRequest createScheduleQuery(long durationSeconds, RateUnit unit) {
         return new OcppRequest(

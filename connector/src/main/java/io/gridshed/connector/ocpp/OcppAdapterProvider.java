@@ -27,12 +27,15 @@ public final class OcppAdapterProvider implements AdapterProvider {
                         context.files().keyFile().toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
                 .build();
+        OcppSettings settings =
+                AdapterSettings.parseSettings(context.connectorName(), context.settings(), OcppSettings.class);
         return new OcppServer(
                 new OcppContext(
                         context.link(),
-                        AdapterSettings.parseSettings(context.connectorName(), context.settings(), OcppSettings.class),
+                        settings,
                         context.readingIntervalSeconds(),
-                        context.metrics()),
+                        context.metrics(),
+                        new ModelQualifications(settings.qualifiedModels(), context.cacheDirectory())),
                 context.bindAddress(),
                 tlsContext);
     }

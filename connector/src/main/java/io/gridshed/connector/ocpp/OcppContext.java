@@ -16,7 +16,12 @@ public record OcppContext(
     private static final Logger LOG = LoggerFactory.getLogger(OcppContext.class);
 
     public OcppContext(CellLink link, OcppSettings settings, int readingIntervalSeconds, MeterRegistry metrics) {
-        this(link, settings, readingIntervalSeconds, metrics, new ModelQualifications(settings.qualifiedModels()));
+        this(
+                link,
+                settings,
+                readingIntervalSeconds,
+                metrics,
+                new ModelQualifications(settings.qualifiedModels(), /* directory= */ null));
     }
 
     /** The link knows the time once it has authenticated a device. */

@@ -26,6 +26,9 @@ interface OcppDialect {
     /** Returns whether a charger rejects a profile that names no transaction. */
     boolean requiresTransactionId();
 
+    /** Returns whether the connector's profile could replace one that another management system gave the transaction. */
+    boolean mayReplaceTransactionProfile(@Nullable String transactionId, long nowMillis);
+
     OcppRequest createScheduleQuery(long durationSeconds, RateUnit unit);
 
     OcppRequest createOutletCountQuery();

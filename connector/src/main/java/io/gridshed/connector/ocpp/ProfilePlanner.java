@@ -58,6 +58,14 @@ final class ProfilePlanner {
         return probe != null ? probe.getProfile() : new ChargingProfile(minWatts, directive.startMillis(), endMillis);
     }
 
+    /** Returns whether no limit above 0 A is due, under {@code directive} or in a later curtailment to 0 W. */
+    boolean needsOnlyPauses(@Nullable Directive directive, ChargerModel model) {
+        return context.qualifications().isQualified(model, deviceId)
+                && !(directive != null
+                        && directive.curtailment() instanceof Action.ChargingLimit(int limitWatts)
+                        && limitWatts >= context.settings().getMinChargingWatts());
+    }
+
     /** Counts the charger as qualified for the event, because an earlier process has. */
     void continuePause(String eventId) {
         pausedEventId = eventId;

@@ -2,7 +2,6 @@ package io.gridshed.connector.ocpp;
 
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.Directive;
-import io.gridshed.connector.ocpp.ResumeTracker.PauseEvidence;
 import io.gridshed.protocol.message.Action;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,9 +47,6 @@ final class ProfileReconciler {
     /** Null while it is unknown what the charger holds. */
     private @Nullable ProfileWrite accepted;
 
-    /** The first directive of this connection. If it names an event, an earlier connection may have paused the charger. */
-    private @Nullable Directive firstDirective;
-
     private @Nullable ResumeAttempt resumeAttempt;
     private OutletMeter.@Nullable Transaction transaction;
 
@@ -82,7 +78,8 @@ final class ProfileReconciler {
         this.outlet = outlet;
         this.curtailments = curtailments;
         planner = new ProfilePlanner(context, device.getProfile().deviceId());
-        foreignLimits = new ForeignLimits(context, dialect, calls, setup);
+        foreignLimits = new ForeignLimits(
+                context, dialect, calls, setup, device.getProfile().ratedWatts());
         resumeTracker = new ResumeTracker(outlet, context.getRegionMillis());
         forgetProfile(context.getRegionMillis());
     }
@@ -110,12 +107,35 @@ final class ProfileReconciler {
     boolean isReleased() {
         return accepted != null
                 && accepted.profile() == null
-                && !(outlet.isSuspended()
-                        && (resumeTracker.getEvidence() == PauseEvidence.LIKELY || mayHaveEarlierPause()));
+                && !(outlet.isSuspended() && resumeTracker.mayHavePaused() && !foreignLimits.isScheduleMissing());
     }
 
     boolean isCurtailable(long nowMillis) {
-        return !clock.hasVerificationTimedOut() && !setup.hasSeveralOutlets() && nowMillis >= setRetryMillis;
+        return !clock.hasVerificationTimedOut() && findExclusion().isEmpty() && nowMillis >= setRetryMillis;
+    }
+
+    /** Returns why the charger cannot be curtailed, or the empty string. */
+    String findExclusion() {
+        if (setup.hasSeveralOutlets()) {
+            return "The charger has several outlets, and only one can be metered";
+        }
+        if (foreignLimits.isScheduleMissing()
+                && setup.isIdentified()
+                && !planner.needsOnlyPauses(device.findLastDirective().orElse(null), setup.getModel())) {
+            return "The charger does not answer GetCompositeSchedule, so a limit above 0 A could raise another. Only a model in qualified_models gets 0 A";
+        }
+        return transaction != null && foreignLimits.hasQueriedTransaction() && mayReplaceProfile()
+                ? "The charger's transaction may have a limit from another management system, which a curtailment would replace"
+                : "";
+    }
+
+    /** Sends a query that {@link #findExclusion} depends on, if one is due, and returns whether it did. */
+    boolean trySendExclusionQuery(long nowMillis) {
+        return !setup.hasSeveralOutlets()
+                && (foreignLimits.trySendSupportQuery(nowMillis)
+                        || (transaction != null
+                                && mayReplaceProfile()
+                                && foreignLimits.trySendTransactionQuery(nowMillis)));
     }
 
     boolean isProbing() {
@@ -125,17 +145,24 @@ final class ProfileReconciler {
     /** Takes a current sample of the outlet. {@code powerWatts} is measured, derived or {@link MeterSample#UNKNOWN}. */
     void recordSample(MeterSample sample, int powerWatts, long nowMillis) {
         planner.recordSample(sample, powerWatts, getHeldProfile(), nowMillis);
-        foreignLimits.recordPower(powerWatts, accepted == null || findActiveProfile(nowMillis) != null, nowMillis);
     }
 
     /** Follows the outlet's transaction, whose end deletes the profile, and its state. */
     void advanceTime(long nowMillis) {
         if (!Objects.equals(transaction, outlet.getTransaction())) {
+            // A transaction that only gets its name is the same one.
+            if (outlet.getTransaction() == null || (transaction != null && transaction.id() != null)) {
+                foreignLimits.forgetTransaction();
+            }
             transaction = outlet.getTransaction();
             isAwaitingTransaction = false;
             setRetryMillis = 0;
             foreignLimits.invalidateSchedule();
             planner.stopProbe(nowMillis);
+        }
+        foreignLimits.recordPower(outlet.getPowerWatts());
+        if (accepted == null && !hasWritten && device.findRunningCurtailment().isPresent()) {
+            foreignLimits.recordOwnProfile();
         }
         ChargingProfile active = findActiveProfile(nowMillis);
         if (active != null && active.limitWatts() == 0) {
@@ -147,9 +174,7 @@ final class ProfileReconciler {
     /** Sends the call that the newest directive needs, if any, and returns whether it did. The channel must be idle. */
     boolean trySendDirective(long nowMillis) {
         Directive directive = device.findLastDirective().orElse(null);
-        if (firstDirective == null) {
-            firstDirective = directive;
-        }
+
         if (directive == null || isResuming(directive, nowMillis)) {
             return false;
         }
@@ -179,11 +204,8 @@ final class ProfileReconciler {
         if (foreignLimits.trySendQuery(endMillis, nowMillis)) {
             return true;
         }
-        boolean isCauseUnknown = !foreignLimits.hasSchedule() && isSuspendedByOther();
-        if (isCauseUnknown && mayHaveEarlierPause() && accepted.directive().isCurtailment()) {
-            // Wait for the release: after a resume, the curtailment's limit would override a default of 0 A for its
-            // lease.
-            return false;
+        if (mayReplaceProfile() && foreignLimits.trySendTransactionQuery(nowMillis)) {
+            return true;
         }
         int minWatts = context.settings().getMinChargingWatts();
         int limitWatts = Math.min(
@@ -195,7 +217,7 @@ final class ProfileReconciler {
             endMillis = Math.min(endMillis, planned.endMillis());
         }
         resumeTracker.recordAttempt(endMillis);
-        if (limitWatts < minWatts || (isCauseUnknown && !mayHaveEarlierPause())) {
+        if (limitWatts < minWatts || mayReplaceProfile()) {
             return false;
         }
         resumeAttempt = new ResumeAttempt(accepted.directive(), endMillis);
@@ -247,15 +269,10 @@ final class ProfileReconciler {
                 && outlet.isSuspended();
     }
 
-    private boolean isSuspendedByOther() {
-        return outlet.isSuspended() && resumeTracker.getEvidence() != PauseEvidence.LIKELY;
-    }
-
-    /** Returns whether the charger was in an event before this connection, and has not charged since it connected. */
-    private boolean mayHaveEarlierPause() {
-        return resumeTracker.getEvidence() == PauseEvidence.POSSIBLE
-                && firstDirective != null
-                && !firstDirective.eventId().isEmpty();
+    private boolean mayReplaceProfile() {
+        return !foreignLimits.isTransactionUnlimited()
+                && dialect.mayReplaceTransactionProfile(
+                        transaction == null ? null : transaction.id(), context.getRegionMillis());
     }
 
     private boolean isTransactionIdDue(long nowMillis) {
@@ -283,6 +300,15 @@ final class ProfileReconciler {
     private boolean trySendCurtailment(Directive directive, long nowMillis) {
         ChargingProfile planned = planner.planProfile(directive, setup.getModel(), nowMillis);
         ChargingProfile profile = isAwaitingTransaction ? null : planned;
+        if (profile != null && mayReplaceProfile()) {
+            if (foreignLimits.trySendTransactionQuery(nowMillis)) {
+                return true;
+            }
+            if (transaction != null || outlet.isDrawingPower()) {
+                return false;
+            }
+            profile = null;
+        }
         if (profile != null && profile.limitWatts() > 0 && !profile.equals(getHeldProfile())) {
             if (!clock.isVerified()) {
                 return false;
@@ -295,9 +321,9 @@ final class ProfileReconciler {
                 planner.continuePause(directive.eventId());
                 return trySendCurtailment(directive, nowMillis);
             }
-            ChargingProfile allowed = foreignLimits.restrictProfile(profile, isSuspendedByOther(), nowMillis);
+            ChargingProfile allowed = foreignLimits.restrictProfile(profile, nowMillis);
             // After a clear, the next schedule shows only the other limits.
-            boolean isObscured = foreignLimits.hasSchedule() && mayHoldLimitBelow(profile.limitWatts());
+            boolean isObscured = mayHoldLimitBelow(profile.limitWatts());
             profile = isObscured && !profile.equals(allowed) ? null : allowed;
         }
         return trySendWrite(
@@ -361,6 +387,7 @@ final class ProfileReconciler {
             accepted = write;
             if (wasHeldProfileUnknown && write.profile() == null && status.equals("Accepted")) {
                 resumeTracker.recordPause(nowMillis);
+                foreignLimits.recordOwnProfile();
             }
             curtailments.addChange(nowMillis, write.directive().sequenceNumber(), write.planned());
             boolean hasEnded = write.directive().endMillis() - ChargerClock.TOLERANCE_MILLIS < nowMillis + 1000;

@@ -89,14 +89,15 @@ final class ReadingRecorder {
         } else if (isQueued) {
             estimateUntilMillis = sample.timeMillis() - ALIGNED_SAMPLE_TIMEOUT_MILLIS;
         }
+        boolean isBoundarySample =
+                isClockSample || (sample.contexts().isEmpty() && sample.timeMillis() == boundaryMillis);
         if (isOutlet) {
             addOutletSample(sample);
         } else {
-            stationSamples.addSample(sample);
+            stationSamples.addSample(sample, isBoundarySample);
         }
         resolveStationSamples();
-        return isClockSample
-                || (sample.contexts().isEmpty() && sample.timeMillis() == boundaryMillis)
+        return isBoundarySample
                 || (isQueued
                         && (!areRegistersLoaded
                                 || !series.interpolateRegisters(estimateUntilMillis)
@@ -107,6 +108,7 @@ final class ReadingRecorder {
     boolean isDurable() {
         return areRegistersLoaded
                 && pendingRegisters.isEmpty()
+                && stationSamples.getUnstoredSamples().isEmpty()
                 && incompleteRun.isEmpty()
                 && series.interpolateRegisters(estimateUntilMillis).isEmpty();
     }
@@ -130,11 +132,17 @@ final class ReadingRecorder {
         List<MeterRegister> additions = listNewRegisters(nowMillis).stream()
                 .limit(MAX_REGISTERS_PER_REQUEST)
                 .toList();
-        if (!additions.isEmpty() || !areRegistersLoaded) {
-            awaitResponse(device.mergeRegisters(RegisterSet.fromRegisters(additions)), stored -> {
-                additions.forEach(register -> pendingRegisters.remove(register.boundaryMillis(), register));
-                setStoredRegisters(stored, additions);
-            });
+        // The stored registers decide most samples of the whole charger.
+        Map<Long, Long> unverified = areRegistersLoaded ? stationSamples.getUnstoredSamples() : Map.of();
+        if (!additions.isEmpty() || !unverified.isEmpty() || !areRegistersLoaded) {
+            awaitResponse(
+                    device.mergeRegisters(RegisterSet.fromRegisters(additions)
+                            .mergeWith(RegisterSet.fromUnverifiedSamples(unverified))),
+                    stored -> {
+                        stationSamples.markSamplesStored(unverified);
+                        additions.forEach(register -> pendingRegisters.remove(register.boundaryMillis(), register));
+                        setStoredRegisters(stored, additions);
+                    });
         }
     }
 
@@ -194,6 +202,7 @@ final class ReadingRecorder {
     private void setStoredRegisters(RegisterSet stored, List<MeterRegister> additions) {
         areRegistersLoaded = true;
         series.setStoredRegisters(stored, additions);
+        stationSamples.addStoredSamples(stored);
         resolveStationSamples();
         List<MeterRegister> run = new ArrayList<>();
         for (MeterRegister register : stored.listRegisters()) {

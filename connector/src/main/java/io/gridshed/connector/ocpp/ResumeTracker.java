@@ -8,16 +8,10 @@ final class ResumeTracker {
     private static final long SUSPENSION_TIMEOUT_MILLIS = 15_000;
     private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
 
-    /** Whether a profile of the connector can be the cause of a suspension. */
-    enum PauseEvidence {
-        NONE,
-        /** Nothing is known about earlier connections. */
-        POSSIBLE,
-        LIKELY
-    }
-
     private final OutletMeter outlet;
-    private PauseEvidence evidence = PauseEvidence.POSSIBLE;
+    /** Whether a profile of the connector can be the cause of a suspension. Nothing is known about earlier connections. */
+    private boolean mayHavePaused = true;
+
     private long lastPausedMillis;
     private long nextAttemptMillis;
     private long retryDelayMillis = SUSPENSION_TIMEOUT_MILLIS;
@@ -27,13 +21,13 @@ final class ResumeTracker {
         lastPausedMillis = nowMillis;
     }
 
-    PauseEvidence getEvidence() {
-        return evidence;
+    boolean mayHavePaused() {
+        return mayHavePaused;
     }
 
     /** Records that the charger has had a profile of the connector until {@code nowMillis} whose limit is, or may be, 0 A. */
     void recordPause(long nowMillis) {
-        evidence = PauseEvidence.LIKELY;
+        mayHavePaused = true;
         lastPausedMillis = nowMillis;
         nextAttemptMillis = 0;
         retryDelayMillis = SUSPENSION_TIMEOUT_MILLIS;
@@ -42,12 +36,12 @@ final class ResumeTracker {
     void advanceTime(long nowMillis) {
         // An earlier state may precede the pause.
         if (outlet.isCharging() && nowMillis - lastPausedMillis >= SUSPENSION_TIMEOUT_MILLIS) {
-            evidence = PauseEvidence.NONE;
+            mayHavePaused = false;
         }
     }
 
     boolean isAttemptDue(long nowMillis) {
-        return evidence != PauseEvidence.NONE
+        return mayHavePaused
                 && nowMillis >= nextAttemptMillis
                 && Math.max(outlet.getSuspendedSinceMillis(), lastPausedMillis)
                         <= nowMillis - SUSPENSION_TIMEOUT_MILLIS;

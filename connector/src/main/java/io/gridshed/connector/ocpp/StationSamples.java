@@ -1,7 +1,9 @@
 package io.gridshed.connector.ocpp;
 
+import io.gridshed.core.readings.RegisterSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a register of the whole charger continues its outlet's. Otherwise it is another meter, such as the home's. */
 final class StationSamples {
     /** Beyond this the oldest sample is dropped. */
-    private static final int MAX_UNDECIDED_COUNT = 1024;
+    private static final int MAX_UNDECIDED_COUNT = RegisterSet.MAX_UNVERIFIED_COUNT;
 
     /** Over a longer time, the outlet could have drawn the difference between two meters. */
     private static final long MAX_COMPARISON_MILLIS = 3_600_000;
@@ -22,15 +24,44 @@ final class StationSamples {
     private final int ratedWatts;
     private final List<MeterSample> undecidedSamples = new ArrayList<>();
 
+    /** The undecided clock samples that the cell has yet to store, by time. */
+    private final Map<Long, Long> unstoredWattHoursByTime = new HashMap<>();
+
+    private boolean areStoredSamplesAdded;
+
     StationSamples(int ratedWatts) {
         this.ratedWatts = ratedWatts;
     }
 
-    void addSample(MeterSample sample) {
+    /** @param needsStorage whether the sample must be stored before it is acknowledged */
+    void addSample(MeterSample sample, boolean needsStorage) {
         if (undecidedSamples.size() == MAX_UNDECIDED_COUNT) {
-            undecidedSamples.removeFirst();
+            unstoredWattHoursByTime.remove(undecidedSamples.removeFirst().timeMillis());
         }
         undecidedSamples.add(sample);
+        if (needsStorage) {
+            unstoredWattHoursByTime.put(sample.timeMillis(), sample.energyWattHours());
+        }
+    }
+
+    /** Takes over the samples that earlier connections have left undecided. Later calls have no effect. */
+    void addStoredSamples(RegisterSet stored) {
+        if (!areStoredSamplesAdded) {
+            areStoredSamplesAdded = true;
+            stored.getUnverifiedSamples()
+                    .forEach((timeMillis, wattHours) -> addSample(
+                            new MeterSample(timeMillis, wattHours, MeterSample.UNKNOWN, List.of("Sample.Clock")),
+                            /* needsStorage= */ false));
+        }
+    }
+
+    /** Returns a copy, by time. */
+    Map<Long, Long> getUnstoredSamples() {
+        return Map.copyOf(unstoredWattHoursByTime);
+    }
+
+    void markSamplesStored(Map<Long, Long> wattHoursByTime) {
+        unstoredWattHoursByTime.keySet().removeAll(wattHoursByTime.keySet());
     }
 
     /**
@@ -49,7 +80,9 @@ final class StationSamples {
                     consumer.accept(sample);
                 } else if (reference == null || isReachable(sample, reference, Long.MAX_VALUE)) {
                     undecidedSamples.add(sample);
+                    continue;
                 }
+                unstoredWattHoursByTime.remove(sample.timeMillis());
             }
             Collections.reverse(undecidedSamples);
         }

@@ -17,6 +17,7 @@ import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,9 @@ final class ChargerFixture {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final List<TestCharger> chargers = new ArrayList<>();
     private final OcppVersion version;
+    /** For the processes that start from now on. */
+    Path cacheDirectory;
+
     private OcppContext context;
     private long logIndex = 1;
 
@@ -49,11 +53,13 @@ final class ChargerFixture {
                 + Arrays.stream(qualifiedQuirks)
                         .mapToInt(quirk -> 1 << quirk.ordinal())
                         .sum();
+        var settings = new OcppSettings(240, 1, List.of(new ChargerModel("Gridshed", "Simulated", firmware)));
         context = new OcppContext(
                 link,
-                new OcppSettings(240, 1, List.of(new ChargerModel("Gridshed", "Simulated", firmware))),
+                settings,
                 300,
-                new SimpleMeterRegistry());
+                new SimpleMeterRegistry(),
+                new ModelQualifications(settings.qualifiedModels(), cacheDirectory));
     }
 
     TestCharger createCharger(ChargerQuirk... quirks) {

@@ -7,12 +7,16 @@ import static io.gridshed.connector.ocpp.ChargerFixture.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
 import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +37,7 @@ class ChargerQuirkTest {
     @EnumSource(
             value = ChargerQuirk.class,
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"IGNORES_ABSOLUTE_PROFILES", "SLOW_CONTROL_LOOP"})
+            names = {"IGNORES_ABSOLUTE_PROFILES", "SLOW_CONTROL_LOOP", "NO_COMPOSITE_SCHEDULE"})
     void limitsMetersAndReleasesTheCharger(ChargerQuirk quirk) {
         TestCharger charger = fixture.connectCharger(quirk);
         fixture.advanceSeconds(60);
@@ -174,12 +178,7 @@ class ChargerQuirkTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "0, IGNORES_WATT_LIMITS",
-        "1, IGNORES_WATT_LIMITS",
-        "0, NO_COMPOSITE_SCHEDULE",
-        "1, IGNORES_FIRST_LIMIT_AFTER_PAUSE"
-    })
+    @CsvSource({"0, IGNORES_WATT_LIMITS", "1, IGNORES_WATT_LIMITS", "1, IGNORES_FIRST_LIMIT_AFTER_PAUSE"})
     void holdsTheResumingLimitUntilTheChargerCharges(int delaySeconds, ChargerQuirk quirk) {
         ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.SLOW_CONTROL_LOOP, quirk};
         fixture.restartConnector(quirks);
@@ -197,7 +196,7 @@ class ChargerQuirkTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAChargerThatReconnectsAfterItsRelease(boolean isConnectorRestarted) {
-        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE};
+        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED};
         fixture.restartConnector(quirks);
         TestCharger charger = fixture.connectCharger(quirks);
         charger.sendCurtailment(0, 600);
@@ -209,6 +208,24 @@ class ChargerQuirkTest {
         if (isConnectorRestarted) {
             fixture.restartConnector(quirks);
         }
+        charger.openConnection();
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+    }
+
+    /** After a move or a rebuild, the release names no event. */
+    @Test
+    void resumesAChargerThatConnectsOnlyAfterAReleaseWithoutAnEvent() {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED);
+        charger.sendCurtailment(0, 60);
+        charger.closeConnection();
+        fixture.advanceSeconds(120);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        charger.device.setDirective(Directive.createRelease(new SequenceNumber(2, 1), ""));
+        fixture.restartConnector();
         charger.openConnection();
         fixture.advanceSeconds(30);
 
@@ -230,9 +247,9 @@ class ChargerQuirkTest {
 
     @Test
     void repeatsALimitThatWasIgnoredAfterAPause() {
-        fixture.restartConnector(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.NO_COMPOSITE_SCHEDULE);
-        TestCharger charger = fixture.connectCharger(
-                ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        fixture.restartConnector(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.STAYS_PAUSED);
+        TestCharger charger =
+                fixture.connectCharger(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.STAYS_PAUSED);
         charger.sendCurtailment(0, 600);
         charger.sendCurtailment(2400, 600);
         assertThat(charger.readPowerWatts()).isZero();
@@ -255,10 +272,9 @@ class ChargerQuirkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A model's qualification is only in the memory of one process",
-            withExceptions = AssertionError.class)
-    void keepsAModelQualifiedThroughARestart() {
+    void keepsAModelQualifiedThroughARestart(@TempDir Path directory) {
+        fixture.cacheDirectory = directory.resolve("cache");
+        fixture.restartConnector();
         List<TestCharger> chargers = curtailChargers(ChargerQuirk.IGNORES_WATT_LIMITS);
         fixture.advanceSeconds(200);
         verify(chargers.stream().allMatch(charger -> charger.readPowerWatts() == 0), "The model has not qualified");

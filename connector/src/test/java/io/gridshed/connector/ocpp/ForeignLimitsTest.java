@@ -4,6 +4,7 @@ import static io.gridshed.connector.ocpp.ChargerFixture.MIN_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
 import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
 import io.gridshed.connector.ocpp.simulated.ProfileSlot;
@@ -15,10 +16,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @EnumSource(OcppVersion.class)
@@ -128,27 +129,39 @@ class ForeignLimitsTest {
     }
 
     @Test
-    void sendsOneResumingLimitAfterAReconnectAndKeepsTheDefault() {
-        TestCharger charger = fixture.createCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+    void sendsNoResumingLimitToAChargerWithoutACompositeSchedule() {
+        fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        charger.sendCurtailment(0, 600);
         charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0), createPermanentProfile(0));
-        charger.sendCurtailment(2400, 600);
-        charger.openConnection();
-        fixture.advanceSeconds(500);
-        assertThat(charger.listSentLimits()).isEmpty();
+        fixture.advanceSeconds(100);
 
         charger.sendRelease();
-        fixture.advanceSeconds(30);
-        assertThat(charger.listSentLimits()).containsExactly(MIN_WATTS);
-        assertThat(charger.readPowerWatts()).isZero();
-
+        fixture.advanceSeconds(100);
+        charger.openConnection();
         fixture.advanceSeconds(1800);
-        assertThat(charger.listSentLimits()).containsExactly(MIN_WATTS);
+
+        assertThat(charger.listSentLimits()).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0, false", "true, 0, true", "true, 2400, false"})
+    void onlyPausesAChargerWithoutACompositeSchedule(boolean isQualified, int limitWatts, boolean isCurtailed) {
+        if (isQualified) {
+            fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        }
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        assertThat(charger.device.exclusion.isEmpty()).isEqualTo(isQualified);
+
+        Directive directive = charger.sendCurtailment(limitWatts, 600);
+        fixture.advanceSeconds(200);
+
+        assertThat(charger.listSentLimits()).isEqualTo(isCurtailed ? List.of(0) : List.of());
+        assertThat(charger.device.confirmedDirectives.contains(directive)).isEqualTo(isCurtailed);
+        assertThat(charger.device.exclusion.contains("GetCompositeSchedule")).isEqualTo(!isCurtailed);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without a composite schedule, a default that falls later cannot be seen",
-            withExceptions = AssertionError.class)
     void raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule() {
         TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
         charger.firmware.installProfile(
@@ -161,21 +174,28 @@ class ForeignLimitsTest {
         assertThat(charger.readPowerWatts()).isZero();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A curtailment replaces the TxProfile on stack level 0",
-            withExceptions = AssertionError.class)
-    void keepsTheTransactionProfileOfAFormerSystem() {
+    @ParameterizedTest
+    @CsvSource({"IGNORES_WATT_LIMITS, 0", "IGNORES_WATT_LIMITS, 3000", "NO_COMPOSITE_SCHEDULE, 0"})
+    void keepsTheTransactionProfileOfAFormerSystem(ChargerQuirk quirk, int startDelaySeconds) {
         assumeTrue(version == OcppVersion.V1_6);
-        TestCharger charger = fixture.connectCharger();
-        charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION, 0), createPermanentProfile(3840));
+        fixture.restartConnector(quirk);
+        TestCharger charger = fixture.connectCharger(quirk);
+        // To a new connection, the transaction is like one that has begun under another system.
+        charger.closeConnection();
+        charger.firmware.installProfile(
+                new ProfileSlot(Purpose.TRANSACTION, 0),
+                new StoredProfile(null, 3840, fixture.nowMillis + 1000L * startDelaySeconds, Long.MAX_VALUE / 2));
+        fixture.advanceSeconds(1);
         charger.sendCurtailment(0, 600);
+        charger.openConnection();
         fixture.advanceSeconds(30);
+        String exclusion = charger.device.exclusion;
 
         charger.sendRelease();
-        fixture.advanceSeconds(30);
+        fixture.advanceSeconds(30 + startDelaySeconds);
 
         assertThat(charger.readPowerWatts()).isEqualTo(3840);
+        assertThat(exclusion).contains("another management system");
     }
 
     private static StoredProfile createPermanentProfile(int limitWatts) {

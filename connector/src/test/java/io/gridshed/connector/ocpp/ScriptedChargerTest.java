@@ -136,9 +136,6 @@ class ScriptedChargerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A register of the whole charger is only in memory until one of the outlet vouches for it",
-            withExceptions = AssertionError.class)
     void storesTheWholeChargersFirstSampleBeforeItIsAcknowledged() {
         var charger = new ScriptedCharger(OcppVersion.V1_6);
         charger.sendCall(

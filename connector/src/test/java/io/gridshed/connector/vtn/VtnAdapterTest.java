@@ -80,6 +80,7 @@ class VtnAdapterTest {
                         300,
                         settings,
                         files,
+                        directory,
                         link,
                         new SimpleMeterRegistry()));
         client = HttpClient.newBuilder()

@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.readings.proto.EncodedRegisters;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +27,14 @@ import java.util.TreeMap;
  *
  * <p>A late register is the meter's value for a boundary that was interpolated. Consecutive interpolated registers are replaced together,
  * once each has a late one, so that the readings always add up to the meter's difference. Their period is then incomplete again.
+ *
+ * <p>An unverified sample may be of another meter. It gives no reading, and is kept until a complete period has it or it is the oldest of too many.
  */
 public final class RegisterSet {
     /** A merge drops the oldest registers beyond this count. Each gap in the readings has two. */
     public static final int MAX_REGISTER_COUNT = 256;
+
+    public static final int MAX_UNVERIFIED_COUNT = 1024;
 
     public static final RegisterSet EMPTY = fromRegisters(List.of());
 
@@ -40,6 +45,7 @@ public final class RegisterSet {
     private final List<MeterRegister> registers;
     private final RangeSet<Long> completePeriods;
     private final Map<Long, Long> lateWattHoursByBoundary = new TreeMap<>();
+    private final NavigableMap<Long, Long> unverifiedWattHoursByTime = new TreeMap<>();
 
     /** Of the {@code candidates} for one boundary, the first is the register, and the first that is not interpolated the late one. */
     private RegisterSet(List<MeterRegister> candidates, RangeSet<Long> completePeriods) {
@@ -114,7 +120,30 @@ public final class RegisterSet {
             }
             previousMillis = boundaryMillis;
         }
-        return new RegisterSet(registers, completePeriods);
+        var parsed = new RegisterSet(registers, completePeriods);
+        parsed.addUnverifiedSamples(parseUnverifiedSamples(encoded));
+        return parsed;
+    }
+
+    private static Map<Long, Long> parseUnverifiedSamples(EncodedRegisters encoded) {
+        checkArgument(
+                encoded.getUnverifiedDeltaMillisCount() == encoded.getUnverifiedDeltaWattHoursCount(),
+                "The columns of the unverified samples differ in length");
+        Map<Long, Long> samples = new TreeMap<>();
+        long timeMillis = 0;
+        long wattHours = 0;
+        for (int index = 0; index < encoded.getUnverifiedDeltaMillisCount(); index++) {
+            timeMillis += encoded.getUnverifiedDeltaMillis(index);
+            wattHours += encoded.getUnverifiedDeltaWattHours(index);
+            samples.put(timeMillis, wattHours);
+        }
+        return samples;
+    }
+
+    public static RegisterSet fromUnverifiedSamples(Map<Long, Long> wattHoursByTime) {
+        RegisterSet samples = fromRegisters(List.of());
+        samples.addUnverifiedSamples(wattHoursByTime);
+        return samples;
     }
 
     public ByteString toBytes() {
@@ -127,6 +156,12 @@ public final class RegisterSet {
                             | (isCompleteAt(register.boundaryMillis() - 1) ? COMPLETE_FLAG : 0)
                             | (lateWattHoursByBoundary.containsKey(register.boundaryMillis()) ? LATE_FLAG : 0));
             previous = register;
+        }
+        Map.Entry<Long, Long> previousSample = Map.entry(0L, 0L);
+        for (Map.Entry<Long, Long> sample : unverifiedWattHoursByTime.entrySet()) {
+            encoded.addUnverifiedDeltaMillis(sample.getKey() - previousSample.getKey())
+                    .addUnverifiedDeltaWattHours(sample.getValue() - previousSample.getValue());
+            previousSample = sample;
         }
         return encoded.build().toByteString();
     }
@@ -153,7 +188,10 @@ public final class RegisterSet {
         if (current.size() == additions.registers.size()) {
             periods.addAll(additions.completePeriods);
         }
-        return new RegisterSet(union, periods);
+        var merged = new RegisterSet(union, periods);
+        merged.addUnverifiedSamples(unverifiedWattHoursByTime);
+        merged.addUnverifiedSamples(additions.unverifiedWattHoursByTime);
+        return merged;
     }
 
     /** Merges as readings entries of version 4 do: a boundary keeps its first register, and a complete period only those at its ends. */
@@ -172,6 +210,11 @@ public final class RegisterSet {
         return registers;
     }
 
+    /** Returns the values of the unverified samples, in ascending order of their times. */
+    public Map<Long, Long> getUnverifiedSamples() {
+        return Collections.unmodifiableMap(unverifiedWattHoursByTime);
+    }
+
     /** A complete period includes its start, and excludes its end. */
     public boolean isCompleteAt(long timeMillis) {
         return completePeriods.contains(timeMillis);
@@ -186,6 +229,15 @@ public final class RegisterSet {
     public boolean coversBoundary(long boundaryMillis) {
         return isCompleteAt(boundaryMillis)
                 || registers.stream().anyMatch(register -> register.boundaryMillis() == boundaryMillis);
+    }
+
+    /** Call it only on a new set. */
+    private void addUnverifiedSamples(Map<Long, Long> wattHoursByTime) {
+        wattHoursByTime.forEach(unverifiedWattHoursByTime::putIfAbsent);
+        unverifiedWattHoursByTime.keySet().removeIf(this::isCompleteAt);
+        while (unverifiedWattHoursByTime.size() > MAX_UNVERIFIED_COUNT) {
+            unverifiedWattHoursByTime.pollFirstEntry();
+        }
     }
 
     private void replaceInterpolatedRuns(NavigableMap<Long, MeterRegister> byBoundary) {

@@ -297,7 +297,10 @@ public final class SimulatedCharger {
         }
         String text = new OcppMessage.CallResult(call.messageId(), result).formatText();
         platform.sendText(
-                quirks.contains(ChargerQuirk.INVALID_CONFIGURATION_JSON) ? text.replace("}]}", "},]}") : text);
+                quirks.contains(ChargerQuirk.INVALID_CONFIGURATION_JSON)
+                                && !call.action().equals("GetCompositeSchedule")
+                        ? text.replace("}]}", "},]}")
+                        : text);
     }
 
     private ObjectNode changeVariable(JsonNode change, long nowMillis) {
