@@ -15,6 +15,7 @@ import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -134,6 +135,11 @@ final class ProofCommand extends OperatorCommand {
         VerificationParameters parameters = manifest.parameters();
         out.printf(
                 "Region %s, version %d, rows_root %s%n%n", manifest.region(), manifest.version(), manifest.rowsRoot());
+        if (parameters.resolveSource() == MeterSource.PREMISES) {
+            out.printf(
+                    "This row is that of the revenue meter of home %s. All its devices share it.%n%n",
+                    proof.row().participant().homeId());
+        }
         List<String> fields = RowCodec.formatFields(proof.row());
         for (int index = 0; index < fields.size(); index++) {
             out.printf("%-24s%s%n", RowCodec.COLUMNS.get(index), fields.get(index));
