@@ -135,6 +135,14 @@ public final class RequestRunner {
             Refusal refusal = Refusal.newBuilder()
                     .setDetail("The event had already ended or been cancelled in regions=" + progress.refusedRegions())
                     .build();
+            // A cell can hold a copy of the decision, which a restored center would otherwise deliver again.
+            replica.protectDecision(decision.toBuilder()
+                            .clearEvents()
+                            .setRefusal(refusal)
+                            .clearRefusedRegions()
+                            .addAllRefusedRegions(progress.refusedRegions())
+                            .build())
+                    .join();
             throw createRefusal(decision, refusal, progress.refusedRegions());
         }
         if (pendingRegions.isEmpty() && !progress.effectiveRegions().isEmpty()) {

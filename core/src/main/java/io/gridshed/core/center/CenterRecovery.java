@@ -17,6 +17,7 @@ import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.LostResults;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -164,6 +165,8 @@ public final class CenterRecovery {
         removedIds.forEach(authors::remove);
         restrictions.forEach((id, union) -> mergeRestriction(union, authors.getOrDefault(id, PRINCIPAL)));
         removedIds.forEach(center.getRestrictions()::recoverRemoval);
+        // The first copy of a request counts, and the regions' refusal of an amend replaces the amend.
+        copies.sort(Comparator.comparing(copy -> !copy.getDecision().hasRefusal()));
         copies.forEach(copy -> DecisionCopies.mergeCopy(center, copy));
         for (String tokenId : revokedTokenIds) {
             if (center.getPolicies()
