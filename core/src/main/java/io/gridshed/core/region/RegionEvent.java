@@ -110,9 +110,14 @@ public record RegionEvent(
         return spec.getEndMillis() + spec.getRestoreWindowMillis();
     }
 
-    /** Returns the time after which no occurrence of the event curtails. */
+    /** Returns the time after which no occurrence of the event curtails. A controlled return can finish before its schedule. */
     public long getLastHardEndMillis() {
-        return isOpen() ? computeScheduledHardEndMillis(EventSteps.getWholeSpec(getSpec())) : getHardEndMillis();
+        return isOpen()
+                ? computeScheduledHardEndMillis(EventSteps.getWholeSpec(getSpec()))
+                : revisions.reversed().stream()
+                        .takeWhile(revision -> revision.phase() == EventPhase.EVENT_PHASE_FINISHED)
+                        .mapToLong(EventRevision::timeMillis)
+                        .reduce(getHardEndMillis(), Math::min);
     }
 
     /** Returns the end of the present occurrence's restore window or, if that is earlier, of a cancel's ramp. */
