@@ -18,6 +18,19 @@ Whatever one dispatcher sends, and whichever regions are cut off, the targets fo
 
 A region counts with the highest revision that it may follow. An amend can rewrite past steps, so each delivery stores the targets that it replaces in the share. The earlier rule stays only to replay entries of format version 5.
 
+## A scope that moves shares
+
+A narrower scope gives one region's share to others. If the first is cut off, it keeps that share: 40 MW ran under a threshold of 30.
+
+| Option | Verdict |
+|---|---|
+| Hold the amend while the center has no contact with a region | Built first, and removed. The center notices a partition only after seconds, and reductions waited for an approver |
+| Delay the whole delivery to the regions that gain | That delivery also has their narrower scope, which must not wait |
+| Always lower first, and then raise | A grid operator who moves an emergency away from a cut-off region would get no shed |
+| **Lower first only above the threshold** | Taken. `DeferredIncreases` caps each rising share at its old fraction of the target. The entry that confirms the last decrease adds a revision without the caps |
+
+The rule needs no knowledge of partitions. It costs one more delivery, and a shortfall for as long as the region that loses its share is cut off, during which that region sheds on.
+
 ## Cost
 
 The bound is above the true load. An event that fills another's gap, or that follows a decrease within 12 minutes and the restore window, can now be held.
@@ -25,7 +38,6 @@ The bound is above the true load. An event that fills another's gap, or that fol
 ## Limits
 
 - It bounds targets, not measured power. The controller's overshoot is not counted.
-- A narrower scope moves shares between regions, and never waits while the center has contact with all of them. A region that is cut off in the seconds before the center notices keeps its old share beside the new ones. Later requests count both.
 - The rebalancer's moves between regions are not counted while they are pending.
 
 ## Evidence

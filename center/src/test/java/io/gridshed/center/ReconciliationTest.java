@@ -81,7 +81,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -749,9 +748,6 @@ class ReconciliationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A feeder's limit is divided among its regions only at an event's creation",
-            withExceptions = AssertionError.class)
     void dividesAFeederLimitThatIsImportedAfterTheEventsCreation() throws IOException {
         importFile(services, """
                 device_id,region,device_type,rated_kw,feeder
@@ -767,8 +763,27 @@ class ReconciliationTest {
                         "feeder,max_rebound_mw\nshared,1\n",
                         ColumnMapping.EMPTY));
 
+        awaitFeederFraction(south, 0.5);
+        awaitFeederFraction(north, 0.5);
+
+        importFile(services, """
+                device_id,region,device_type,rated_kw,feeder
+                d3,north,battery,5,shared
+                d4,north,battery,5,shared
+                """.getBytes(UTF_8));
+
+        awaitFeederFraction(north, 0.75);
         assertThat(south.events.get("E1").getFeederFractions().getFractionsMap())
-                .isEqualTo(Map.of("shared", 0.5));
+                .isEqualTo(Map.of("shared", 0.25));
+    }
+
+    private static void awaitFeederFraction(ScriptedRegion region, double fraction) {
+        waitUntil()
+                .until(() -> region.events
+                        .get("E1")
+                        .getFeederFractions()
+                        .getFractionsMap()
+                        .equals(Map.of("shared", fraction)));
     }
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {

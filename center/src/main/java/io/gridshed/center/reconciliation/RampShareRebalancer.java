@@ -32,14 +32,19 @@ public record RampShareRebalancer(Supplier<ClusterConfig> getConfig, CenterRepli
                 Maps.toMap(getConfig.get().getRegionNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
     }
 
-    void rebalanceShares() {
+    /** Returns the events that accept a revision, or none unless this node is the leader. */
+    static List<EventRecord> listRevisableEvents(CenterReplica replica) {
         if (!replica.isLeader()) {
-            return;
+            return List.of();
         }
-        List<EventRecord> events = replica.readState(state -> state.getEvents().listUnsealedEvents()).stream()
+        return replica.readState(state -> state.getEvents().listUnsealedEvents()).stream()
                 .filter(event ->
                         !event.getIsCancelled() && replica.getEpochMillis() + END_MARGIN_MILLIS < event.getEndMillis())
                 .toList();
+    }
+
+    void rebalanceShares() {
+        List<EventRecord> events = listRevisableEvents(replica);
         if (events.isEmpty()) {
             return;
         }

@@ -39,6 +39,10 @@ public final class Reconciler implements AutoCloseable {
                 "ramp-share-rebalancing",
                 rebalanceInterval,
                 new RampShareRebalancer(context::config, replica)::rebalanceShares);
+        tasks.repeatTask(
+                "feeder-fraction-rebalancing",
+                rebalanceInterval,
+                new FeederFractionRebalancer(replica)::rebalanceFractions);
         tasks.repeatTask("ownership-upgrade", STATUS_INTERVAL, new OwnershipUpgrade(replica, links)::finalizeLists);
         links.forEachLink(link -> {
             var supervisor = new CellSupervisor(replica, link);

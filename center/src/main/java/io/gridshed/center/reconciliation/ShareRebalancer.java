@@ -6,6 +6,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.DeferredIncreases;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.EventRecord;
@@ -43,7 +44,8 @@ final class ShareRebalancer {
         List<EventRecord> events = replica.readState(state -> state.getEvents().listUnsealedEvents()).stream()
                 .filter(event -> !event.getIsCancelled()
                         && replica.getEpochMillis() < event.getEndMillis()
-                        && event.getSharesCount() > 1)
+                        && event.getSharesCount() > 1
+                        && !DeferredIncreases.hasDeferredIncrease(event))
                 .sorted(Comparator.comparingInt(EventRecord::getPriority).reversed())
                 .toList();
         Lists.partition(events, CONCURRENT_EVENT_COUNT).forEach(this::rebalanceConcurrently);

@@ -8,7 +8,6 @@ import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.region.EventScopes;
 import io.gridshed.core.region.EventSteps;
 import java.util.Optional;
 import java.util.Set;
@@ -28,10 +27,10 @@ final class AmendedReturns {
     }
 
     /** Returns false for a lower target, an earlier end, a longer restore window and a narrower scope. */
-    static boolean mayRaiseReturn(EventRecord current, EventRecord amended, long nowMillis) {
+    static boolean mayRaiseReturn(EventRecord current, EventRecord amended, AmendEvent.Builder amend, long nowMillis) {
         return amended.getRestoreWindowMillis() < current.getRestoreWindowMillis()
                 || !amended.getActions().equals(current.getActions())
-                || !EventScopes.isWithin(amended.getScope(), current.getScope())
+                || (amend.hasScopeQuote() && !amend.getIsScopeNarrowed())
                 || EventSchedules.hasHigherTarget(amended, current, nowMillis);
     }
 

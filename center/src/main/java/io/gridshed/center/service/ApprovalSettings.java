@@ -2,8 +2,6 @@ package io.gridshed.center.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.gridshed.center.reconciliation.RegionLink;
-import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.core.center.proto.ApprovalRule;
 import io.gridshed.server.registry.RegionViews;
@@ -31,13 +29,8 @@ record ApprovalSettings(@Nullable Double thresholdMw, Duration timeout) {
         return config.getSettings("approval", ApprovalSettings.class, new ApprovalSettings(null, Duration.ofHours(1)));
     }
 
-    Optional<ApprovalRule.Builder> createRule(RegionLinks links) {
+    Optional<ApprovalRule.Builder> createRule() {
         return Optional.ofNullable(thresholdMw)
-                .map(megawatts -> ApprovalRule.newBuilder()
-                        .setThresholdWatts(RegionViews.toWatts(megawatts))
-                        .addAllCutOffRegions(links.listLinks().stream()
-                                .filter(RegionLink::isCutOff)
-                                .map(RegionLink::getRegion)
-                                .toList()));
+                .map(megawatts -> ApprovalRule.newBuilder().setThresholdWatts(RegionViews.toWatts(megawatts)));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
@@ -118,7 +119,7 @@ public final class EventQuoter {
                         .filter(token -> token.getRole().equals(Role.OPENADR.name()))
                         .isPresent();
         if (!isGridOperator) {
-            ApprovalSettings.readSettings(getConfig.get()).createRule(links).ifPresent(operation::setApprovalRule);
+            ApprovalSettings.readSettings(getConfig.get()).createRule().ifPresent(operation::setApprovalRule);
         }
     }
 
@@ -141,7 +142,13 @@ public final class EventQuoter {
                 .map(quotes -> createCreation(draft.build(), quotes))
                 .ifPresent(quote -> {
                     quote.getEventBuilder().clearSteps();
-                    operation.getAmendEventBuilder().setScopeQuote(quote);
+                    Set<String> regions = Sets.union(
+                            quote.getCapacityWattsMap().keySet(), Set.copyOf(quote.getUnreachableRegionsList()));
+                    operation
+                            .getAmendEventBuilder()
+                            .setScopeQuote(quote)
+                            .setIsScopeNarrowed(replica.readState(CenterState::getDirectory)
+                                    .isWithinScope(quote.getEvent(), current, regions));
                 });
     }
 
@@ -184,7 +191,7 @@ public final class EventQuoter {
         if (!shape.hasReturnLimits()
                 && !(isGuarded
                         && ReturnQuoter.hasGuardedLimits(amended, hasFeederLimits)
-                        && AmendedReturns.mayRaiseReturn(current, amended, nowMillis))) {
+                        && AmendedReturns.mayRaiseReturn(current, amended, amend, nowMillis))) {
             return;
         }
         Set<String> regions = AmendedReturns.listRegions(current, amend);

@@ -68,7 +68,7 @@ public final class EventService {
         this.replica = replica;
         this.links = links;
         runner = new RequestRunner(replica);
-        heldRequests = new HeldRequests(ApprovalSettings.readSettings(getConfig.get()), replica, links);
+        heldRequests = new HeldRequests(ApprovalSettings.readSettings(getConfig.get()), replica);
         quoter = new EventQuoter(getConfig, settings, replica, links);
         roundIntervalMillis = Math.max(
                 1,

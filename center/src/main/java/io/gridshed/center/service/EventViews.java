@@ -10,6 +10,7 @@ import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.core.center.DeferredIncreases;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.FollowedShares;
@@ -139,11 +140,10 @@ final class EventViews {
             } else if (!EventTable.isClosed(share)
                     && !share.getIsFinished()
                     && (status == null || !status.isCancelledLocally())) {
+                double grantedWatts = stepFraction * DeferredIncreases.getGrantedWatts(event, share);
                 double shareWatts = status != null && status.revision() >= share.getRevision()
-                        ? stepFraction * share.getWatts()
-                        : Math.min(
-                                stepFraction * share.getWatts(),
-                                FollowedShares.computeWatts(event, entry.getKey(), nowMillis));
+                        ? grantedWatts
+                        : Math.min(grantedWatts, FollowedShares.computeWatts(event, entry.getKey(), nowMillis));
                 Double capacityMw = status == null ? null : status.capacityMw();
                 openShareWatts += shareWatts;
                 capacityWatts += capacityMw == null ? shareWatts : RegionViews.toWatts(capacityMw);

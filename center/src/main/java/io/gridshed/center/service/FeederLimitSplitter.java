@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Divides the limit of a feeder that has devices in several regions as those devices are divided. Thread-safe. */
-final class FeederLimitSplitter {
+public final class FeederLimitSplitter {
     /** Every revision of an event has the fractions. */
     private static final int MAX_LISTED_COUNT = 500;
 
@@ -20,12 +20,12 @@ final class FeederLimitSplitter {
     private final CenterReplica replica;
     private volatile Split lastSplit = new Split(-1, Map.of());
 
-    FeederLimitSplitter(CenterReplica replica) {
+    public FeederLimitSplitter(CenterReplica replica) {
         this.replica = replica;
     }
 
     /** Returns the fractions by region. It scans the directory if a feeder has a limit, and the registry has changed. */
-    Map<String, FeederFractions> getFractions() {
+    public Map<String, FeederFractions> getFractions() {
         long sequence = replica.readState(state -> state.getOutbox().getLastSequence());
         Split split = lastSplit;
         if (split.outboxSequence() != sequence) {

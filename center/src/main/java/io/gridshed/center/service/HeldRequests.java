@@ -1,7 +1,6 @@
 package io.gridshed.center.service;
 
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
@@ -17,10 +16,10 @@ import java.util.Locale;
 import java.util.Optional;
 
 /** The requester's side of an approval: what lets the state machine hold a request, and what became of it. */
-record HeldRequests(ApprovalSettings settings, CenterReplica replica, RegionLinks links) {
+record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
     /** Subjects {@code operation}, which was prepared from {@code request}, to the threshold. */
     void addRule(OperatorRequest.Builder operation, Object request) {
-        settings.createRule(links)
+        settings.createRule()
                 .ifPresent(rule -> operation.setApprovalRule(rule.setHeldRequest(HeldRequest.newBuilder()
                         .setApprovalId(RegionViews.deriveId("a-", operation.getRequestId()))
                         .setEventId(

@@ -1,10 +1,13 @@
 package io.gridshed.center.openadr;
 
 import static io.gridshed.center.openadr.TestCenter.START;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.FileUpload;
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
@@ -15,7 +18,9 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventSpec;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +73,37 @@ class AmendGuardTest {
         assertThatThrownBy(() -> amendEvent("target_mw: 2")).hasMessageContaining("cannot be met");
         assertAcknowledged("restore_window_s: 0, confirm: true");
         assertAcknowledged("target_mw: 0.9, end: @50, scope: {device_types: [battery]}");
+    }
+
+    @Test
+    void guardsTheReturnOfAnEventThatMovesOrWidensToAnotherRegion() throws IOException {
+        createEvent(LIMITED_EVENT + ", scope: {regions: [north]}");
+        center.secondRegion.editQuotedPlan =
+                (_, plan) -> plan.getReturnForecastBuilder().setRampWattsPerMinute(1_000_000);
+
+        assertThatThrownBy(() -> amendEvent("scope: {regions: [south]}")).hasMessageContaining("cannot be met");
+        assertThatThrownBy(() -> amendEvent("scope: {}")).hasMessageContaining("cannot be met");
+    }
+
+    @Test
+    void takesAFeederOfTheEventsSubstationAsANarrowerScope() throws IOException {
+        center.services
+                .importer()
+                .importDevices(
+                        new FileUpload(
+                                new FileUpload.Options(
+                                        createCaller(), "devices.csv", false, ColumnMapping.EMPTY, null, List.of()),
+                                new ByteArrayInputStream("""
+                device_id,region,device_type,rated_kw,substation,feeder
+                d1,north,battery,5,S1,F1
+                d2,north,battery,5,S1,F2
+                d3,north,battery,5,S2,F2
+                """.getBytes(UTF_8))),
+                        OutputStream.nullOutputStream());
+        createEvent(LIMITED_EVENT + ", scope: {substations: [S1]}, restore_window_s: 0, confirm: true");
+
+        assertThatThrownBy(() -> amendEvent("scope: {feeders: [F2]}")).hasMessageContaining("cannot be met");
+        assertAcknowledged("scope: {feeders: [F1]}");
     }
 
     @Test

@@ -96,7 +96,7 @@ public final class ApprovalTable {
     public long computeTotalWatts(HeldRequest held, long nowMillis) {
         long watts = held.hasProposedEvent()
                 ? ApprovalThreshold.computeRaisedWatts(
-                        events, held.getProposedEvent(), held.getCutOffRegionsList(), nowMillis)
+                        events, held.getProposedEvent(), held.getIsScopeNarrowed(), nowMillis)
                 : 0;
         return watts == 0 ? held.getTotalWatts() : watts;
     }
@@ -147,12 +147,23 @@ public final class ApprovalTable {
 
     private Decision holdIfLarge(OperatorRequest request, Decision decision, long earliestMillis) {
         ApprovalRule rule = request.getApprovalRule();
+        boolean isScopeNarrowed = request.getAmendEvent().getIsScopeNarrowed();
         long totalWatts = events.isVersion5()
                 ? Version5ConcurrentTargets.computeRaisedWatts(events, decision.getEvents(0), earliestMillis)
-                : ApprovalThreshold.computeRaisedWatts(
-                        events, decision.getEvents(0), rule.getCutOffRegionsList(), earliestMillis);
+                : ApprovalThreshold.computeRaisedWatts(events, decision.getEvents(0), isScopeNarrowed, earliestMillis);
         if (totalWatts <= rule.getThresholdWatts()) {
-            return decision;
+            return events.isVersion5()
+                    ? decision
+                    : decision.toBuilder()
+                            .setEvents(
+                                    0,
+                                    ApprovalThreshold.deferIncreases(
+                                            events,
+                                            decision.getEvents(0),
+                                            isScopeNarrowed,
+                                            rule.getThresholdWatts(),
+                                            earliestMillis))
+                            .build();
         }
         if (!rule.hasHeldRequest()) {
             return Decisions.refuseAsConflict(
@@ -169,7 +180,7 @@ public final class ApprovalTable {
                 .setTokenId(request.getTokenId())
                 .setTotalWatts(totalWatts);
         if (!events.isVersion5()) {
-            held.setProposedEvent(decision.getEvents(0)).addAllCutOffRegions(rule.getCutOffRegionsList());
+            held.setProposedEvent(decision.getEvents(0)).setIsScopeNarrowed(isScopeNarrowed);
         }
         putRequest(held.build());
         return Decision.newBuilder()
@@ -214,8 +225,8 @@ public final class ApprovalTable {
                 return accepted;
             }
             EventRecord proposed = accepted.getEvents(0);
-            long totalWatts =
-                    ApprovalThreshold.computeRaisedWatts(events, proposed, held.getCutOffRegionsList(), earliestMillis);
+            long totalWatts = ApprovalThreshold.computeRaisedWatts(
+                    events, proposed, request.getAmendEvent().getIsScopeNarrowed(), earliestMillis);
             long reviewedWatts = grant.hasReviewedWatts() ? grant.getReviewedWatts() : held.getTotalWatts();
             override.setTotalWatts(totalWatts);
             if (isOverride || totalWatts <= reviewedWatts) {

@@ -1,9 +1,8 @@
 package io.gridshed.core.center;
 
 import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.region.EventScopes;
-import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -14,26 +13,47 @@ final class ApprovalThreshold {
     /**
      * Returns the highest {@link CurtailedLoad} of all events at a time at which {@code revised} raises it, or else 0.
      *
-     * @param cutOffRegions the regions that an amend is not expected to reach
+     * @param isScopeNarrowed whether the proposer has found the scope of {@code revised} within the present one
      */
-    static long computeRaisedWatts(
-            EventTable events, EventRecord revised, Collection<String> cutOffRegions, long nowMillis) {
-        EventRecord current = events.findEvent(revised.getEventId()).orElse(null);
-        CurtailedLoad after = CurtailedLoad.sumEvents(List.of(revised));
-        CurtailedLoad before =
-                CurtailedLoad.sumEvents(current == null || isWidened(current, revised) ? List.of() : List.of(current));
-        if (current != null
-                && !isWidened(current, revised)
-                && isReduction(current, revised, cutOffRegions, nowMillis)) {
+    static long computeRaisedWatts(EventTable events, EventRecord revised, boolean isScopeNarrowed, long nowMillis) {
+        Optional<EventRecord> current = events.findEvent(revised.getEventId());
+        if (current.isPresent() && isReduction(current.get(), revised, isScopeNarrowed, nowMillis)) {
             return 0;
         }
+        return computeTotalWatts(
+                events,
+                revised,
+                current.filter(event -> !isWidened(event, revised, isScopeNarrowed)).stream()
+                        .toList(),
+                nowMillis);
+    }
+
+    /**
+     * Returns {@code revised}, which needs no approval, as it is stored. A region can be cut off unnoticed and keep its share, so
+     * above {@code thresholdWatts} the others take that share over only once it has confirmed.
+     */
+    static EventRecord deferIncreases(
+            EventTable events, EventRecord revised, boolean isScopeNarrowed, long thresholdWatts, long nowMillis) {
+        return events.findEvent(revised.getEventId())
+                .filter(current -> DeferredIncreases.hasDeferredIncrease(current)
+                        || isReduction(current, revised, isScopeNarrowed, nowMillis))
+                .filter(_ -> computeTotalWatts(events, revised, List.of(), nowMillis) > thresholdWatts)
+                .map(current -> DeferredIncreases.deferIncreases(current, revised))
+                .orElse(revised);
+    }
+
+    /** Returns the highest load of all events at a time at which {@code revised} has more than {@code replaced}, or else 0. */
+    private static long computeTotalWatts(
+            EventTable events, EventRecord revised, List<EventRecord> replaced, long nowMillis) {
+        CurtailedLoad after = CurtailedLoad.sumEvents(List.of(revised));
+        CurtailedLoad before = CurtailedLoad.sumEvents(replaced);
         CurtailedLoad total = CurtailedLoad.sumEvents(Stream.concat(
                         Stream.of(revised),
                         events.listUnsealedEvents().stream()
                                 .filter(event -> !event.getEventId().equals(revised.getEventId())))
                 .toList());
         // Each share is rounded to a watt.
-        long toleranceWatts = current == null ? 0 : revised.getSharesCount();
+        long toleranceWatts = revised.getRevision() == 1 ? 0 : revised.getSharesCount();
         Predicate<Long> isRaised =
                 timeMillis -> after.getWatts(timeMillis) > before.getWatts(timeMillis) + toleranceWatts;
         return Stream.concat(total.streamTimes(nowMillis), before.streamTimes(nowMillis))
@@ -44,7 +64,7 @@ final class ApprovalThreshold {
     }
 
     /** Returns whether the amend can reach further homes or times, or act more strongly. It then counts as a new event. */
-    private static boolean isWidened(EventRecord current, EventRecord revised) {
+    private static boolean isWidened(EventRecord current, EventRecord revised, boolean isScopeNarrowed) {
         return revised.getStartMillis() - revised.getRampInMillis()
                         < current.getStartMillis() - current.getRampInMillis()
                 || revised.getEndMillis() > current.getEndMillis()
@@ -52,20 +72,12 @@ final class ApprovalThreshold {
                 || revised.getPrecoolMillis() > current.getPrecoolMillis()
                 || revised.getCommandLimitPercent() > current.getCommandLimitPercent()
                 || !revised.getActions().equals(current.getActions())
-                || !EventScopes.isWithin(revised.getScope(), current.getScope())
-                || !EventScopes.isSubset(revised.getNamedRegionsList(), current.getNamedRegionsList());
+                || !(isScopeNarrowed || EventGuards.hasScopeWithin(revised, current));
     }
 
-    /** A share that moves between regions counts twice until both have confirmed, which matters only if one cannot. */
     private static boolean isReduction(
-            EventRecord current, EventRecord revised, Collection<String> cutOffRegions, long nowMillis) {
-        boolean mayDuplicateShare = current.getSharesMap().entrySet().stream()
-                        .anyMatch(share ->
-                                (cutOffRegions.contains(share.getKey()) || EventTable.isUndelivered(share.getValue()))
-                                        && !EventTable.isClosed(share.getValue()))
-                && !(revised.getScope().equals(current.getScope())
-                        && revised.getNamedRegionsList().equals(current.getNamedRegionsList()));
-        return !mayDuplicateShare
+            EventRecord current, EventRecord revised, boolean isScopeNarrowed, long nowMillis) {
+        return !isWidened(current, revised, isScopeNarrowed)
                 && revised.getRestoreWindowMillis() <= current.getRestoreWindowMillis()
                 && revised.getStartMillis() >= current.getStartMillis()
                 && !EventSchedules.hasHigherTarget(revised, current, nowMillis);

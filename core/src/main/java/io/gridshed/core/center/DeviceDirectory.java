@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
@@ -19,8 +20,10 @@ import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.OwnershipTable;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.device.RecordColumns;
+import io.gridshed.core.device.ScopeRecords;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StateVersion;
+import io.gridshed.core.region.EventScopes;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -263,6 +266,22 @@ public final class DeviceDirectory {
                     devices, index -> programs.contains(table.getValue(DeviceField.PROGRAM, index)));
         }
         return new HomeSizes(table, devices);
+    }
+
+    /** Returns whether {@code outer} admits every device that {@code inner} does. It compares labels and regions by their devices. */
+    public boolean isWithinScope(EventRecord inner, EventRecord outer, Collection<String> regions) {
+        EventScope scope = inner.getScope();
+        return EventGuards.hasScopeWithin(inner, outer)
+                || (ScopeRecords.hasLabels(scope)
+                        && EventScopes.isSubset(
+                                scope.getProgramsList(), outer.getScope().getProgramsList())
+                        && EventScopes.isSubset(
+                                scope.getDeviceTypesList(), outer.getScope().getDeviceTypesList())
+                        && regions.stream()
+                                .allMatch(region -> EventScopes.isSubset(List.of(region), outer.getNamedRegionsList())
+                                        && (!ScopeRecords.hasLabels(outer.getScope())
+                                                || findScopeDevices(region, outer.getScope())
+                                                        .contains(findScopeDevices(region, scope)))));
     }
 
     private RoaringBitmap findScopeDevices(String region, EventScope scope) {

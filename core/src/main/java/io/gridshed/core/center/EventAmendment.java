@@ -62,6 +62,7 @@ public final class EventAmendment {
         if (!request.hasScopeQuote()) {
             shares.scaleShares();
         }
+        DeferredIncreases.removeDeferrals(event);
         RefusedAmends.saveValues(current, event);
         return Decision.newBuilder()
                 .addEvents(event)

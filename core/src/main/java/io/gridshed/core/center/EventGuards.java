@@ -57,6 +57,12 @@ public final class EventGuards {
                 .findFirst();
     }
 
+    /** Returns true only if {@code outer} names every part of the scope of {@code inner}. */
+    public static boolean hasScopeWithin(EventRecord inner, EventRecord outer) {
+        return EventScopes.isWithin(inner.getScope(), outer.getScope())
+                && EventScopes.isSubset(inner.getNamedRegionsList(), outer.getNamedRegionsList());
+    }
+
     /** Returns true only if no device is in the scope of both events. */
     static boolean hasDisjointScope(EventRecord first, EventRecord second) {
         return EventScopes.excludeEachOther(first.getNamedRegionsList(), second.getNamedRegionsList())

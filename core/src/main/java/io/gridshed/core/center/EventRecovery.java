@@ -112,6 +112,7 @@ record EventRecovery(EventTable events) {
                         region,
                         known.toBuilder()
                                 .clearHardEndMillis()
+                                .clearMaxTargetFraction()
                                 .setLocalHardEndMillis(
                                         copy.isCancelledLocally()
                                                 ? copy.getHardEndMillis()

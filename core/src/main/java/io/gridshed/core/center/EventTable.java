@@ -13,6 +13,7 @@ import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FeederFractions;
 import io.gridshed.core.store.RecordStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -189,7 +190,7 @@ public final class EventTable {
                 .setEventId(event.getEventId())
                 .setRevision(share.getRevision())
                 .setScope(event.getScope())
-                .setTargetWatts(share.getWatts())
+                .setTargetWatts(DeferredIncreases.getGrantedWatts(event, share))
                 .setTotalTargetWatts(event.getTargetWatts())
                 .setStartMillis(event.getStartMillis())
                 .setEndMillis(event.getEndMillis())
@@ -358,6 +359,10 @@ public final class EventTable {
         if (current == null || current.getRevision() != request.getBaseRevision() || current.getIsCancelled()) {
             return;
         }
+        if (request.getReplacesFeederFractions()) {
+            putEvent(replaceFeederFractions(current, request.getFeederFractionsMap()));
+            return;
+        }
         Map<String, Long> changes = Maps.filterEntries(
                 request.getShareWattsMap(),
                 entry -> current.getSharesOrThrow(entry.getKey()).getWatts() != entry.getValue());
@@ -367,6 +372,16 @@ public final class EventTable {
         EventRecord.Builder event = current.toBuilder().setRevision(current.getRevision() + 1);
         changes.forEach((region, watts) -> reviseShare(current, event, region, watts));
         putEvent(event.build());
+    }
+
+    private static EventRecord replaceFeederFractions(EventRecord current, Map<String, FeederFractions> fractions) {
+        EventRecord.Builder event = current.toBuilder()
+                .setRevision(current.getRevision() + 1)
+                .clearFeederFractions()
+                .putAllFeederFractions(fractions);
+        Maps.filterValues(current.getSharesMap(), share -> !isClosed(share) && !share.getIsFinished())
+                .forEach((region, share) -> reviseShare(current, event, region, share.getWatts()));
+        return event.build();
     }
 
     void recordDelivery(EventDelivered delivery, long nowMillis) {
@@ -418,7 +433,7 @@ public final class EventTable {
                         .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
                         .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
                         .build());
-        putEvent(RefusedAmends.revertRefusedAmends(getEvent(delivery.getEventId())));
+        putEvent(DeferredIncreases.grantIncreases(RefusedAmends.revertRefusedAmends(getEvent(delivery.getEventId()))));
     }
 
     /** @param hardEndMillis the end of the ramp. A later cancel can only bring it forward. */

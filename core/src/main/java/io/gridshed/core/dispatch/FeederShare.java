@@ -5,9 +5,9 @@ import io.gridshed.core.plan.ReturnModel;
 import io.gridshed.core.plan.proto.FeederExcess;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.FeederFractions;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -86,7 +86,9 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
                         feeder,
                         members,
                         fraction,
-                        ownFraction * getRegionFraction(spec, feeder) * limitWatts,
+                        ownFraction
+                                * ReturnLimitShares.getFeederFraction(spec.getFeederFractions(), feeder)
+                                * limitWatts,
                         NOISE_RATIO * Math.sqrt(variance)));
             }
         });
@@ -128,11 +130,6 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
     /** Returns the rebound of the whole region at which the feeder reaches its limit. */
     double getRegionLimitWatts() {
         return Math.max(limitWatts / 2, limitWatts - noiseWatts) / fraction;
-    }
-
-    private static double getRegionFraction(EventSpec spec, String feeder) {
-        FeederFractions fractions = spec.getFeederFractions();
-        return fractions.getFractionsOrDefault(feeder, fractions.getFractionsOrDefault("", 1));
     }
 
     /** Returns the devices of the other events that rebound between the end and the hard end of {@code spec}. */

@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FeederFractions;
 
 /** A region's part of an event's limits on the return of load. An absent limit is infinite. */
 public final class ReturnLimitShares {
@@ -13,6 +14,11 @@ public final class ReturnLimitShares {
     /** Returns the limit per minute. */
     public static double getRampLimitWatts(EventSpec spec) {
         return getShareWatts(spec, spec.getReturnLimits().getMaxRampWattsPerMinute());
+    }
+
+    /** Returns the region's part of the limit of {@code feeder}. */
+    public static double getFeederFraction(FeederFractions fractions, String feeder) {
+        return fractions.getFractionsOrDefault(feeder, fractions.getFractionsOrDefault("", 1));
     }
 
     /** Returns whether the leader releases devices ahead of their restore times. */

@@ -33,7 +33,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -89,9 +88,6 @@ class ApprovalThresholdPropertyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A region that is cut off unnoticed keeps its share beside the redistributed ones",
-            withExceptions = AssertionError.class)
     void curtailsAtMostTheThresholdIfAScopeNarrowsBeforeAPartitionIsNoticed() {
         REGIONS.forEach(this::enrollDevices);
         CreateEvent.Builder creation = CreateEvent.newBuilder();
@@ -106,7 +102,7 @@ class ApprovalThresholdPropertyTest {
         REGIONS.forEach(center::deliverEvents);
         REGIONS.forEach(region -> runRound(region, 0));
 
-        // West receives nothing from here on, but is not yet in cutOffRegions.
+        // West receives nothing until the link heals.
         AmendEvent.Builder amend = AmendEvent.newBuilder().setEventId("E0");
         for (String region : List.of("north", "south")) {
             amend.getScopeQuoteBuilder()
@@ -120,6 +116,26 @@ class ApprovalThresholdPropertyTest {
 
         assertThat(REGIONS.stream().mapToLong(this::countCurtailedDevices).sum())
                 .isLessThanOrEqualTo(THRESHOLD_DEVICE_COUNT);
+        assertThat(center.getCell("north")
+                        .findEvent("E0")
+                        .orElseThrow()
+                        .getSpec()
+                        .getRevision())
+                .isEqualTo(2);
+
+        submitRequest(
+                OperatorRequest.newBuilder()
+                        .setAmendEvent(AmendEvent.newBuilder().setEventId("E0").setTargetWatts(24 * DEVICE_WATTS)),
+                THRESHOLD_DEVICE_COUNT);
+        center.restoreFromSnapshot();
+        center.deliverEvents("north", "south");
+        REGIONS.forEach(region -> runRound(region, 0));
+        assertThat(REGIONS.stream().map(this::countCurtailedDevices)).containsExactly(8L, 8L, 10L);
+
+        center.deliverEvents("west");
+        center.deliverEvents("north", "south");
+        REGIONS.forEach(region -> runRound(region, 0));
+        assertThat(REGIONS.stream().map(this::countCurtailedDevices)).containsExactly(12L, 12L, 0L);
     }
 
     private void enrollDevices(String region) {
@@ -210,7 +226,15 @@ class ApprovalThresholdPropertyTest {
     /** A reduction does not wait, even above the threshold. */
     private void reduceEvent(EventRecord event) {
         AmendEvent.Builder amend = AmendEvent.newBuilder().setEventId(event.getEventId());
-        switch (random.nextInt(3)) {
+        switch (random.nextInt(4)) {
+            case 2 -> {
+                List<String> regions =
+                        new ArrayList<>(event.getNamedRegionsCount() > 0 ? event.getNamedRegionsList() : REGIONS);
+                if (regions.size() > 1) {
+                    regions.remove(random.nextInt(regions.size()));
+                }
+                amend.setScopeQuote(createQuote(regions));
+            }
             case 0 ->
                 amend.setEndMillis(Math.min(event.getEndMillis(), center.nowMillis + drawValue(DURATIONS_MILLIS)));
             case 1 -> amend.setRestoreWindowMillis(event.getRestoreWindowMillis() / 2);
@@ -224,7 +248,6 @@ class ApprovalThresholdPropertyTest {
     private Decision submitRequest(OperatorRequest.Builder request, int thresholdDeviceCount) {
         return center.submitRequest(request.setApprovalRule(ApprovalRule.newBuilder()
                 .setThresholdWatts(thresholdDeviceCount * DEVICE_WATTS)
-                .addAllCutOffRegions(cutOffRegions)
                 .setHeldRequest(HeldRequest.newBuilder()
                         .setApprovalId("A" + ++requestCount)
                         .setExpiresMillis(center.nowMillis + 1))));
