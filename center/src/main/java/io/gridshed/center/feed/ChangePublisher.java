@@ -74,7 +74,11 @@ record ChangePublisher(CenterReplica replica, ResultVersionChains resultChains) 
     }
 
     private void publishEvent(EventNotice announced, EventRecord event) {
-        EventChanges.compareEvent(announced, event, replica.getEarliestEpochMillis())
+        EventChanges.compareEvent(
+                        announced,
+                        event,
+                        replica.readState(CenterState::getDirectory).getDeviceCount(),
+                        replica.getEarliestEpochMillis())
                 .ifPresent(entry -> replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry)));
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.center.feed;
 
 import com.google.common.collect.Maps;
 import io.gridshed.client.feed.FeedChange;
+import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
@@ -10,6 +11,7 @@ import io.gridshed.core.feed.proto.ChangeRecord;
 import io.gridshed.core.feed.proto.EventNotice;
 import io.gridshed.core.feed.proto.FeedEntry;
 import io.gridshed.core.feed.proto.RegionNotice;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventScope;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -57,13 +59,14 @@ final class EventChanges {
                                     .setIsClosed(true)
                                     .build()));
         }
+        announced.entrySet().removeIf(entry -> wasEndAnnouncedEarly(entry.getKey(), entry.getValue()));
         event.getSharesMap()
                 .forEach((region, share) -> computeNotice(announced.get(region), share)
                         .ifPresent(regionNotice -> present.put(region, regionNotice)));
     }
 
     /** Returns the entry that brings {@code announced} up to date, or nothing if it is. */
-    static Optional<FeedEntry> compareEvent(EventNotice announced, EventRecord event, long nowMillis) {
+    static Optional<FeedEntry> compareEvent(EventNotice announced, EventRecord event, int deviceCount, long nowMillis) {
         var comparison = new EventChanges(announced, event, nowMillis);
         boolean isFirst = announced.getRevision() == 0;
         boolean isObsolete = isFirst && event.getEndMillis() < nowMillis - MAX_DELAY_MILLIS;
@@ -80,9 +83,22 @@ final class EventChanges {
                         .setIsClosed(isClosed));
         if (!isObsolete) {
             comparison.addChanges();
-            comparison.changes.values().forEach(entry::addChanges);
+            comparison.changes.values().forEach(change -> entry.addChanges(change.setDeviceCount(deviceCount)));
         }
         return Optional.of(entry.build());
+    }
+
+    /** Returns whether the region has followed a later end, whose confirmation was lost. Its homes then get the event anew. */
+    private boolean wasEndAnnouncedEarly(String region, RegionNotice notice) {
+        Share share = event.getSharesOrDefault(region, Share.getDefaultInstance());
+        return notice.getIsClosed()
+                && !notice.getIsCancelled()
+                && notice.getEndMillis() < event.getEndMillis()
+                && !event.getIsCancelled()
+                && nowMillis < event.getEndMillis()
+                && !EventTable.isUndelivered(share)
+                && !EventTable.isClosed(share)
+                && !share.getIsFinished();
     }
 
     /** Returns nothing for a region that has confirmed no part in the event. */
@@ -93,7 +109,10 @@ final class EventChanges {
         boolean isPending = EventTable.isUndelivered(share);
         boolean hasRefused = !event.getIsCancelled() && share.getAppliedRevision() < share.getDeliveredRevision();
         boolean keepsPrevious = isPending || (hasRefused && previous != null);
-        if (keepsPrevious ? previous == null : share.getIsOutOfScope()) {
+        boolean hasNoShed = (previous == null || !previous.getHasStarted())
+                && EventSteps.findShedStep(EventSchedules.listSteps(event), event.getStartMillis())
+                        .isEmpty();
+        if (keepsPrevious ? previous == null : share.getIsOutOfScope() || hasNoShed) {
             return Optional.empty();
         }
         boolean isCancelDelivered = event.getIsCancelled() && !isPending;
@@ -105,11 +124,8 @@ final class EventChanges {
                         .setStartMillis(event.getStartMillis())
                         .setEndMillis(event.getEndMillis())
                         .setScope(event.getScope());
-        // A region can follow a later end whose confirmation was lost.
-        boolean hasEnded = Math.max(notice.getEndMillis(), event.getEndMillis()) <= nowMillis
-                || share.getIsFinished()
-                || hasRefused
-                || isCancelDelivered;
+        boolean hasEnded =
+                notice.getEndMillis() <= nowMillis || share.getIsFinished() || hasRefused || isCancelDelivered;
         return Optional.of(notice.setHasStarted(notice.getHasStarted()
                         || notice.getStartMillis() <= (isCancelDelivered ? event.getCancelMillis() : nowMillis))
                 .setIsCancelled(isCancelled)

@@ -98,11 +98,13 @@ final class FeedReader {
 
     /** A home is listed at its first device in the audience. */
     private boolean representsHome(int index, ChangeRecord change) {
-        if (!isInAudience(index, change.getAudience())) {
+        int deviceCount = change.getDeviceCount() == 0 ? Integer.MAX_VALUE : change.getDeviceCount();
+        if (index >= deviceCount || !isInAudience(index, change.getAudience())) {
             return false;
         }
         String homeId = directory.getHomeId(index);
         return (homeId.isEmpty() ? IntStream.of(index) : directory.findHomeDevices(List.of(homeId)).stream())
+                .filter(other -> other < deviceCount)
                 .noneMatch(other -> (other < index && isInAudience(other, change.getAudience()))
                         || isInAudience(other, change.getExcludedAudience()));
     }

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLink;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.RequestRunner;
@@ -24,20 +27,26 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;
 import io.gridshed.server.registry.StepViews;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Makes one event follow the revisions of an OpenADR event. Each change commits one entry, which applies only if {@code base} is
+ * Makes an event follow the revisions of an OpenADR event, and creates another for a shed after its end. Each change commits one entry, which applies only if {@code base} is
  * still the stored object; otherwise it throws a refusal. Thread-safe.
  */
-record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectStore store, EventQuoter quoter) {
+record EventDispatcher(
+        OpenAdrSettings settings, CenterReplica replica, ObjectStore store, EventQuoter quoter, RegionLinks links) {
     private static final int MAX_NAME_LENGTH = 400;
     private static final int HIGHEST_PRIORITY = 100;
+
+    /** The next event of a schedule waits for a cut-off region, which it would leave out, until this long before its start. */
+    private static final long MIN_LEAD_MILLIS = Duration.ofMinutes(10).toMillis();
 
     /**
      * Makes {@code event} the next revision of {@code base}.
@@ -58,14 +67,20 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                             .setModifiedMillis(modifiedMillis);
                     EventLink.Builder link = object.getLinkBuilder().setRevision(revision);
                     var planner = new StepPlanner(event, program, settings);
-                    if (revision == 1 && link.getEventIdsCount() == 0 && !isOnlyForTelemetry(event, planner)) {
+                    if (revision == 1
+                            && link.getEventIdsCount() == 0
+                            && (planner.hasPayload() || !isOnlyForTelemetry(event, planner))) {
                         planner.checkFirstRevision(modifiedMillis);
                     }
                     setAnchors(link, planner, findEvent(base), modifiedMillis);
-                    prepareOperation(operation, object.build(), event, program);
+                    prepareOperation(operation, object, event, program);
                     quoter.limitUnlessGridOperator(operation);
+                    // The center creates the later events by itself, so no threshold would apply to them.
+                    checkInput(
+                            link.getNextShedMillis() == 0 || !operation.hasApprovalRule(),
+                            "All sheds must lie within 7 days, unless the token has the role openadr");
                     if (operation.hasCreateEvent()) {
-                        link.clearEventIds().addEventIds(base.getId());
+                        link.addEventIds(operation.getCreateEvent().getEvent().getEventId());
                     }
                     operation.getOpenadrChangeBuilder().setObject(object);
                 });
@@ -82,7 +97,7 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
     }
 
     private static boolean isOnlyForTelemetry(Event event, StepPlanner planner) {
-        return !planner.hasPayload() && !TelemetryReports.listDescriptors(event).isEmpty();
+        return !planner.hasShed() && !TelemetryReports.listDescriptors(event).isEmpty();
     }
 
     /** Cancels the event of {@code base}, at once and for good. */
@@ -111,14 +126,23 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                         .isPresent();
     }
 
-    /** Returns an error if {@code document}, the revision in {@code object}, asks for a shed after the end of its event. */
+    /** Returns an error if {@code document}, the revision in {@code object}, continues a shed of its event, which has ended. */
     Optional<String> findEndError(OpenAdrObject object, Event document, Program program) {
         long nowMillis = replica.getEarliestEpochMillis();
         var planner = new StepPlanner(document, program, settings);
-        long anchorMillis = object.getLink().getAnchorMillis();
+        EventLink link = object.getLink();
+        long anchorMillis = link.getAnchorMillis();
         return findEvent(object)
                 .filter(event -> EventTable.hasEnded(event, nowMillis) && planner.shedsAfter(anchorMillis, nowMillis))
-                .map(event -> "event_id=%s has ended%s, which is final; create a new event"
+                .filter(event ->
+                        EventSteps.listOccurrences(
+                                        planner.planSteps(anchorMillis, link.getOpenEndedStartMillis()), nowMillis)
+                                .stream()
+                                .findFirst()
+                                .filter(next -> Math.max(next.getStartMillis(), link.getOpenEndedStartMillis())
+                                        >= computeMinNextStartMillis(link, event, nowMillis))
+                                .isEmpty())
+                .map(event -> "event_id=%s has ended%s, which is final; create a new event, or a shed that starts later"
                         .formatted(
                                 event.getEventId(),
                                 planner.isOpenEnded(anchorMillis)
@@ -126,11 +150,33 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                                         : ""));
     }
 
-    /** Returns a link to the event {@code id}, if it exists. A restored center may have recovered it without its OpenADR object. */
+    /** A new event would escape the opt-outs, the duration limits and the operator's earlier end of a shed that it continued. */
+    private static long computeMinNextStartMillis(EventLink link, EventRecord ended, long nowMillis) {
+        long endMillis = ended.getEndMillis();
+        if (nowMillis < endMillis || endMillis < link.getRequestedEndMillis()) {
+            return Math.max(endMillis, link.getRequestedEndMillis());
+        }
+        return EventSchedules.getTargetWatts(ended, endMillis - 1) > 0 ? endMillis : 0;
+    }
+
+    /** Returns whether the event of {@code object} has ended, and its unchanged document needs another. */
+    boolean isNextEventDue(OpenAdrObject object) {
+        long nowMillis = replica.getEarliestEpochMillis();
+        return OpenAdrTable.hasNextShed(object)
+                && !isCancelledByOperator(object)
+                && findEvent(object)
+                        .filter(event -> !EventTable.hasEnded(event, nowMillis))
+                        .isEmpty()
+                && (object.getLink().getNextShedMillis() <= nowMillis + MIN_LEAD_MILLIS
+                        || links.listLinks().stream().noneMatch(RegionLink::isCutOff));
+    }
+
+    /** Returns a link to the events of {@code id}, if any exist. A restored center may have recovered them without their OpenADR object. */
     EventLink recoverLink(String id) {
-        EventLink.Builder link = EventLink.newBuilder();
-        replica.readState(state -> state.getEvents().findEvent(id)).ifPresent(_ -> link.addEventIds(id));
-        return link.build();
+        return replica.readState(state -> state.getOpenAdr()
+                        .linkRecoveredEvents(
+                                OpenAdrObject.newBuilder().setId(id).build()))
+                .getLink();
     }
 
     Optional<EventRecord> findEvent(OpenAdrObject object) {
@@ -138,7 +184,7 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                 .filter(_ -> object.getLink().getEventIdsCount() > 0);
     }
 
-    /** Stores the times on which the steps depend besides the document. An amendment moves neither. */
+    /** Stores the times on which the steps depend besides the document. An amendment moves neither, but restarts an open-ended shed that has ended. */
     private void setAnchors(
             EventLink.Builder link, StepPlanner planner, Optional<EventRecord> current, long modifiedMillis) {
         if (!planner.hasPayload()) {
@@ -151,7 +197,9 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
         }
         if (!planner.isOpenEnded(link.getAnchorMillis())) {
             link.clearOpenEndedStartMillis();
-        } else if (link.getOpenEndedStartMillis() == 0) {
+        } else if (link.getOpenEndedStartMillis() == 0
+                || current.filter(event -> event.getEndMillis() <= replica.getEarliestEpochMillis())
+                        .isPresent()) {
             // The bound counts from the start of a shed that is under way.
             long nowMillis = readCheckedMillis();
             link.setOpenEndedStartMillis(current.stream()
@@ -171,8 +219,9 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
     }
 
     private void prepareOperation(
-            OperatorRequest.Builder operation, OpenAdrObject object, Event event, Program program) {
-        EventLink link = object.getLink();
+            OperatorRequest.Builder operation, OpenAdrObject.Builder revision, Event event, Program program) {
+        OpenAdrObject object = revision.build();
+        EventLink.Builder link = revision.getLinkBuilder();
         Optional<String> error = link.getIsCancelled() || isCancelledByOperator(object)
                 ? Optional.of("eventID=%s was cancelled%s, which is final; create a new event"
                         .formatted(object.getId(), link.getIsCancelled() ? "" : " by an operator"))
@@ -181,44 +230,60 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
             operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
             return;
         }
-
         long nowMillis = replica.getEarliestEpochMillis();
         List<EventStep> steps = new StepPlanner(event, program, settings)
                 .planSteps(link.getAnchorMillis(), link.getOpenEndedStartMillis());
-        Optional<EventStep> nextShed = EventSteps.findShedStep(steps, nowMillis);
-        EventRecord current = findEvent(object).orElse(null);
-        if (current == null && nextShed.isPresent()) {
-            prepareCreation(
-                    operation,
-                    object.getId(),
-                    event,
-                    program,
-                    steps,
-                    Math.max(nowMillis, nextShed.get().getStartMillis()));
+        link.clearNextShedMillis()
+                .setPeriodEndMillis(steps.isEmpty() ? 0 : steps.getLast().getEndMillis());
+        TimePeriod next = Iterables.getFirst(EventSteps.listOccurrences(steps, nowMillis), null);
+        EventRecord current = findEvent(object)
+                .filter(record -> !EventTable.hasEnded(record, nowMillis))
+                .orElse(null);
+        if (next != null && (current == null || isPausedTooLong(current, next, nowMillis))) {
+            long startMillis = Math.max(nowMillis, next.getStartMillis());
+            var window = DispatchWindow.selectSteps(steps, startMillis, nowMillis);
+            link.setNextShedMillis(window.nextShedMillis()).setRequestedEndMillis(window.endMillis());
+            prepareCreation(operation, OpenAdrTable.getNextEventId(object), event, program, window, startMillis);
+            if (current != null) {
+                operation.getOpenadrChangeBuilder().addCancelledEventIds(current.getEventId());
+            }
         } else if (current == null) {
             checkInput(
-                    link.getRevision() > 1 || steps.stream().allMatch(step -> step.getWatts() == 0),
+                    link.getRevision() > 1
+                            || link.getEventIdsCount() > 0
+                            || steps.stream().allMatch(step -> step.getWatts() == 0),
                     "Every interval that sheds has already ended");
-        } else if (!EventTable.hasEnded(current, nowMillis)) {
-            long startMillis = nowMillis < current.getStartMillis() && nextShed.isPresent()
-                    ? Math.max(nowMillis, nextShed.get().getStartMillis())
+        } else {
+            long startMillis = nowMillis < current.getStartMillis() && next != null
+                    ? Math.max(nowMillis, next.getStartMillis())
                     : current.getStartMillis();
+            DispatchWindow window = steps.isEmpty()
+                    ? new DispatchWindow(steps, current.getEndMillis(), 0)
+                    : DispatchWindow.selectSteps(steps, startMillis, nowMillis);
+            link.setNextShedMillis(window.nextShedMillis()).setRequestedEndMillis(window.endMillis());
             AmendEvent.Builder amend = operation
                     .getAmendEventBuilder()
                     .setEventId(current.getEventId())
-                    .addAllSteps(steps)
+                    .addAllSteps(window.steps())
                     .setReplacesAllSteps(true)
-                    .setEndMillis(steps.isEmpty() ? current.getEndMillis() : computeEndMillis(steps, startMillis))
+                    .setEndMillis(window.endMillis())
                     .setPriority(getPriority(event));
             // The steps of an open-ended shed that resumes include the time before it.
             long pastMillis = Math.max(0, link.getOpenEndedStartMillis() - current.getStartMillis());
             findGuardLimits(program)
                     .map(limits -> limits.toBuilder().setMaxDurationMillis(limits.getMaxDurationMillis() + pastMillis))
                     .ifPresent(amend::setGuardLimits);
-            if (nextShed.isPresent()) {
+            if (next != null && next.getStartMillis() < window.endMillis()) {
                 quoter.prepareScopeChange(current, resolveScope(event, program), operation);
             }
         }
+    }
+
+    /** Returns whether {@code event} is in a gap, and {@code next} would end beyond its maximum duration. */
+    private static boolean isPausedTooLong(EventRecord event, TimePeriod next, long nowMillis) {
+        return event.getStartMillis() <= nowMillis
+                && EventSchedules.getTargetWatts(event, nowMillis) == 0
+                && next.getEndMillis() > event.getStartMillis() + EventTable.MAX_DURATION_MILLIS;
     }
 
     private void prepareCreation(
@@ -226,12 +291,12 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
             String eventId,
             Event event,
             Program program,
-            List<EventStep> steps,
+            DispatchWindow window,
             long startMillis) {
         String name =
                 Ascii.truncate(requireNonNullElse(event.eventName(), program.programName()), MAX_NAME_LENGTH, "...");
-        long endMillis = computeEndMillis(steps, startMillis);
-        List<EventStep> remainingSteps = steps.stream()
+        long endMillis = window.endMillis();
+        List<EventStep> remainingSteps = window.steps().stream()
                 .filter(step -> startMillis < step.getEndMillis() && step.getStartMillis() < endMillis)
                 .map(step -> step.toBuilder()
                         .setStartMillis(Math.max(startMillis, step.getStartMillis()))
@@ -258,16 +323,6 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
             operation.getCreateEventBuilder().getEventBuilder().clearSustainedCapacityWatts();
             findGuardLimits(program).ifPresent(operation.getCreateEventBuilder()::setGuardLimits);
         }
-    }
-
-    /** Final steps of 0 keep the event amendable, as far as its maximum duration from {@code startMillis} allows. */
-    private static long computeEndMillis(List<EventStep> steps, long startMillis) {
-        return steps.stream()
-                .mapToLong(step -> step.getWatts() > 0
-                        ? step.getEndMillis()
-                        : Math.min(step.getEndMillis(), startMillis + EventTable.MAX_DURATION_MILLIS))
-                .max()
-                .orElseThrow();
     }
 
     private Optional<GuardLimits> findGuardLimits(Program program) {

@@ -41,7 +41,7 @@ final class EventPoller {
     private static final Logger LOG = LoggerFactory.getLogger(EventPoller.class);
 
     /** A refusal can be temporary, as for a region that is cut off, but each attempt is an entry in the audit log. */
-    private static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(30);
+    static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(30);
 
     private final String serverName;
     private final List<String> programNames;
@@ -88,7 +88,7 @@ final class EventPoller {
         List<IOException> failures = new ArrayList<>();
         for (OpenAdrObject stored : storedEvents.values()) {
             String remoteId = stored.getOrigin().getRemoteId();
-            if (!documents.containsKey(remoteId) && events.isUnfinished(stored)) {
+            if (!documents.containsKey(remoteId) && events.isFollowed(stored)) {
                 // Pages shift when an event is deleted during the poll, so absence from the list proves nothing.
                 try {
                     reader.fetchEvent(stored)
@@ -211,7 +211,9 @@ final class EventPoller {
                             throw new InvalidInputException(error);
                         });
             }
-            return;
+            if (!dispatcher.isNextEventDue(base)) {
+                return;
+            }
         }
         Program program = getProgram(event, programs);
         long modifiedMillis = parseModificationTime(document, new StepPlanner(event, program, settings));

@@ -14,7 +14,6 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.task.TaskRunner;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,7 +54,7 @@ public final class OpenAdr implements AutoCloseable {
         this.replica = replica;
         settings = context.config().getSettings("openadr", OpenAdrSettings.class, OpenAdrSettings.DEFAULT);
         store = new ObjectStore(replica);
-        dispatcher = new EventDispatcher(settings, replica, store, quoter);
+        dispatcher = new EventDispatcher(settings, replica, store, quoter, links);
         resultReports = new ResultReports(settings.clientName(), getVersions);
         telemetryReports = new TelemetryReports(
                 settings.clientName(), new TelemetrySampler(links, replica.getTimeSource()), dispatcher);
@@ -97,9 +96,13 @@ public final class OpenAdr implements AutoCloseable {
                 .createRoutes());
         routes.addAll(new TokenEndpoint(context, tokens::isTokenRevokedAfterBarrier).createRoutes());
 
+        var schedules = new ServedSchedules(replica, dispatcher, events);
+        var refusedCount = requireNonNull(
+                context.metrics().gauge(REFUSED_EVENTS_METRIC, Tags.of("server", ""), new AtomicInteger()));
+        tasks.repeatTask(
+                "openadr-schedules", ServedSchedules.INTERVAL, () -> refusedCount.set(schedules.createNextEvents()));
         if (settings.servers().isEmpty()) {
             // Every center exports the metrics of the alert rules.
-            Gauge.builder(REFUSED_EVENTS_METRIC, () -> 0).tag("server", "").register(context.metrics());
             context.metrics().counter(RUNS_METRIC, "task", "poll", "server", "", "result", "failure");
         }
         settings.servers().forEach(this::startClient);

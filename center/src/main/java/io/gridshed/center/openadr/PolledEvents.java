@@ -6,6 +6,7 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.OpenAdrTable;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -44,11 +45,17 @@ record PolledEvents(String serverName, CenterReplica replica, ObjectStore store,
 
     /** Returns whether {@code stored} may still curtail a device. */
     boolean isUnfinished(OpenAdrObject stored) {
-        return !stored.getLink().getIsCancelled()
-                && dispatcher
-                        .findEvent(stored)
-                        .filter(event -> replica.getEarliestEpochMillis() < EventTable.getHardEndMillis(event))
-                        .isPresent();
+        return OpenAdrTable.hasNextShed(stored)
+                || (!stored.getLink().getIsCancelled()
+                        && dispatcher
+                                .findEvent(stored)
+                                .filter(event -> replica.getEarliestEpochMillis() < EventTable.getHardEndMillis(event))
+                                .isPresent());
+    }
+
+    /** Returns whether the deletion of {@code stored} would stop a shed or a report of telemetry. */
+    boolean isFollowed(OpenAdrObject stored) {
+        return isUnfinished(stored) || TelemetryReports.isInRequestedPeriod(stored, replica.getEarliestEpochMillis());
     }
 
     /**

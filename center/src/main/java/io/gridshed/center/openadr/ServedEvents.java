@@ -11,6 +11,7 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.OpenAdrTable;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.server.openadr.Messages.Event;
@@ -50,13 +51,27 @@ final class ServedEvents {
         long nowMillis = replica.getEarliestEpochMillis();
         return (isActiveOnly ? store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream() : store.streamEvents())
                 .filter(event -> !event.hasOrigin() && isVisible(event))
-                .filter(event -> !isActiveOnly
+                .filter(event -> !isActiveOnly || isActive(event, nowMillis));
+    }
+
+    private boolean isActive(OpenAdrObject event, long nowMillis) {
+        EventLink link = event.getLink();
+        return !link.getIsCancelled()
+                && !dispatcher.isCancelledByOperator(event)
+                && (OpenAdrTable.hasNextShed(event)
                         || dispatcher
                                 .findEvent(event)
-                                .map(record -> !record.getIsCancelled() && nowMillis < record.getEndMillis())
-                                .orElseGet(() -> !event.getLink().getIsCancelled()
-                                        && !TelemetryReports.readDescriptors(event)
-                                                .isEmpty()));
+                                .map(record -> nowMillis < record.getEndMillis())
+                                .orElseGet(() -> TelemetryReports.isInRequestedPeriod(event, nowMillis)));
+    }
+
+    /** Applies the stored document of {@code base} again, unless its next shed continues one that has ended. */
+    void createNextEvent(OpenAdrObject base) {
+        Event event = OpenAdrJson.parseDocument(Documents.readStoredDocument(base), Event.class);
+        Program program = getProgram(event);
+        if (dispatcher.findEndError(base, event, program).isEmpty()) {
+            dispatcher.reviseEvent(ObjectStore.createCaller("openadr"), base, event, program, base.getModifiedMillis());
+        }
     }
 
     OpenAdrObject getEvent(String eventId) {

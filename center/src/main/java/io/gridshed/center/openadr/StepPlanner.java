@@ -75,6 +75,11 @@ final class StepPlanner {
         return intervals.stream().anyMatch(interval -> !interval.payloads().isEmpty());
     }
 
+    /** Returns whether any interval, past ones too, has a value other than 0. */
+    boolean hasShed() {
+        return planIntervals(0).stream().anyMatch(step -> step.getWatts() > 0);
+    }
+
     /** Refuses the documents whose only meaning is to end an event. */
     void checkFirstRevision(long anchorMillis) {
         checkInput(hasPayload(), "No interval has a payload of type=" + settings.payloadType());

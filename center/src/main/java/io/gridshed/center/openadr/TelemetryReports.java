@@ -8,6 +8,7 @@ import io.gridshed.client.operator.TelemetrySample;
 import io.gridshed.client.operator.TelemetrySample.Figure;
 import io.gridshed.client.operator.TelemetrySample.Figures;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.OpenAdrTable;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.server.openadr.Messages;
 import io.gridshed.server.openadr.Messages.Event;
@@ -19,7 +20,6 @@ import io.gridshed.server.openadr.Messages.ReportDescriptor;
 import io.gridshed.server.openadr.Messages.ReportResource;
 import io.gridshed.server.openadr.Messages.ValuesMap;
 import io.gridshed.server.openadr.OpenAdrJson;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +33,6 @@ record TelemetryReports(String clientName, TelemetrySampler sampler, EventDispat
     private static final String SHED_TYPE = "GRIDSHED_SHED";
     private static final String AVAILABLE_TYPE = "LOAD_SHED_DELTA_AVAILABLE";
     private static final List<String> PAYLOAD_TYPES = List.of(LOAD_TYPE, SHED_TYPE, AVAILABLE_TYPE);
-
-    /** The longest rebound that a region measures. */
-    private static final Duration DURATION_AFTER_END = Duration.ofHours(3);
 
     /** The report's identifier is also its {@code reportName}. */
     Optional<OpenAdrObject> findReport(OpenAdrObject event) {
@@ -74,12 +71,21 @@ record TelemetryReports(String clientName, TelemetrySampler sampler, EventDispat
     }
 
     private boolean isReporting(OpenAdrObject event) {
+        long nowMillis = sampler.clock().getEpochMillis();
         return !event.getIsDeleted()
-                && dispatcher
-                        .findEvent(event)
-                        .map(dispatched -> sampler.clock().getEpochMillis()
-                                < EventTable.getHardEndMillis(dispatched) + DURATION_AFTER_END.toMillis())
-                        .orElse(!event.getLink().getIsCancelled());
+                && (OpenAdrTable.mayRequestTelemetry(event, nowMillis)
+                        || dispatcher
+                                .findEvent(event)
+                                .filter(dispatched -> nowMillis
+                                        < EventTable.getHardEndMillis(dispatched)
+                                                + OpenAdrTable.TELEMETRY_AFTER_END_MILLIS)
+                                .isPresent());
+    }
+
+    /** Returns whether the document of {@code event} asks for telemetry at {@code nowMillis}, whatever it has dispatched. */
+    static boolean isInRequestedPeriod(OpenAdrObject event, long nowMillis) {
+        return OpenAdrTable.mayRequestTelemetry(event, nowMillis)
+                && !readDescriptors(event).isEmpty();
     }
 
     static List<ReportDescriptor> readDescriptors(OpenAdrObject event) {

@@ -65,7 +65,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     private static final int HOME_COUNT = 2500;
@@ -302,9 +301,6 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The feed reads an event's homes from the present directory",
-            withExceptions = AssertionError.class)
     void omitsAHomeThatWasEnrolledAfterTheEventEnded() {
         EventRecord event = createEvent("E1", nowMillis);
         publisher.publishEventChanges();
@@ -322,9 +318,6 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The feed reads an event's start and end, and not its steps",
-            withExceptions = AssertionError.class)
     void announcesNoStartOfAnEventThatWasSetToZero() {
         long startMillis = nowMillis + HOUR_MILLIS;
         createEvent("E1", startMillis);
@@ -333,13 +326,33 @@ class ChangeFeedTest {
                 .setAmendEvent(AmendEvent.newBuilder()
                         .setEventId("E1")
                         .setReplacesAllSteps(true)
+                        .setEndMillis(startMillis + HOUR_MILLIS)
                         .addSteps(EventSteps.createStep(startMillis, startMillis + HOUR_MILLIS, 0))));
         confirmEvents("north", "south");
         verify(getEvent("E1").getRevision() == 2, "The amend of event_id=E1 was refused");
 
         publishTwice(getEvent("E1"), startMillis);
 
-        assertThat(summarizeChanges(readFeed())).noneMatch(change -> change.startsWith("EVENT_STARTED"));
+        assertThat(summarizeChanges(readFeed())).containsExactly("EVENT_SCHEDULED 2501", "EVENT_CANCELLED 2501");
+    }
+
+    @Test
+    void announcesTheEndThatACutOffRegionFollowsAndCorrectsItIfTheRegionHadTheLaterOne() {
+        EventRecord event = createEvent("E1", nowMillis);
+        publisher.publishEventChanges();
+        submitRequest(OperatorRequest.newBuilder()
+                .setAmendEvent(
+                        AmendEvent.newBuilder().setEventId("E1").setEndMillis(event.getEndMillis() + HOUR_MILLIS)));
+        confirmEvents("south");
+
+        publishTwice(getEvent("E1"), event.getEndMillis());
+        assertThat(summarizeChanges(readFeed())).endsWith("EVENT_ENDED 2500");
+
+        confirmEvents("north");
+        publishTwice(getEvent("E1"), event.getEndMillis());
+        publishTwice(getEvent("E1"), event.getEndMillis() + HOUR_MILLIS);
+        assertThat(summarizeChanges(readFeed()))
+                .endsWith("EVENT_ENDED 2500", "EVENT_SCHEDULED 2500", "EVENT_STARTED 2500", "EVENT_ENDED 2501");
     }
 
     private static boolean hasValidSignature(HttpExchange exchange, byte[] body) {
@@ -397,6 +410,7 @@ class ChangeFeedTest {
         FeedEntry entry = EventChanges.compareEvent(
                         Iterables.getOnlyElement(feed.listOpenNotices(), EventNotice.getDefaultInstance()),
                         event,
+                        replica.readState(CenterState::getDirectory).getDeviceCount(),
                         timeMillis)
                 .orElseThrow();
         replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));

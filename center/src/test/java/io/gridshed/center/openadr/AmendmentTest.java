@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a served event by the grid operator and by an operator, in two regions. */
 class AmendmentTest {
@@ -518,7 +517,6 @@ class AmendmentTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An event cannot shed again after its end", withExceptions = AssertionError.class)
     void dispatchesAStandingEventAgainAfterItsEnd() {
         String eventId = createEvent(createDocument(500));
         center.advanceMinutes(120);
@@ -529,9 +527,6 @@ class AmendmentTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The list of active events ignores cancels at a region's API",
-            withExceptions = AssertionError.class)
     void omitsAnEventThatEveryRegionHasCancelledFromTheActiveOnes() {
         List<EventCell> cells = List.of(center.attachCell(center.region), center.attachCell(center.secondRegion));
         String eventId = createEvent(createDocument(500));
@@ -549,7 +544,6 @@ class AmendmentTest {
     }
 
     @Test
-    @ExpectedToFail(value = "All sheds of an event must lie within 7 days", withExceptions = AssertionError.class)
     void dispatchesAStandingEventWhoseShedsAreEightDaysApart() {
         ObjectNode document = createDocument(500, 500);
         document.withObject("/intervals/1/intervalPeriod")

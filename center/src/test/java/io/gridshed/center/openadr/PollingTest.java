@@ -546,6 +546,7 @@ class PollingTest {
         return center.context
                 .metrics()
                 .get("gridshed.openadr.refused.events")
+                .tag("server", "iso")
                 .gauge()
                 .value();
     }

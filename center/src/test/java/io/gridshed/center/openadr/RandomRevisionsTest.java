@@ -12,7 +12,9 @@ import com.google.common.io.Closer;
 import io.gridshed.center.EventCell;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.EventSummary;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.registry.RegionViews;
@@ -54,6 +56,7 @@ class RandomRevisionsTest {
     private int requestCount;
 
     private String remoteId;
+    private String objectId;
     private String eventId;
     private Instant start;
     private double[] kilowatts;
@@ -198,6 +201,27 @@ class RandomRevisionsTest {
         } else {
             eventId = center.sendRequest("POST", "/events", document).getId();
         }
+        objectId = eventId;
+        awaitCreation();
+    }
+
+    /** A shed after the end is a new event, to which no cancel in a region and no earlier partition applies. */
+    private void followNextEvent() {
+        List<EventSummary> newest = center.services
+                .events()
+                .listEvents(new PageRequest(null, 2), false)
+                .items();
+        if (!newest.getFirst().eventId().equals(eventId)) {
+            assertThat(isCancelled).as("%s", history).isFalse();
+            assertThat(newest.getLast().end()).as("%s", history).isBeforeOrEqualTo(now);
+            eventId = newest.getFirst().eventId();
+            wasPartitioned = !center.secondRegion.isReachable;
+            startedIdsAtCancel.clear();
+            awaitCreation();
+        }
+    }
+
+    private void awaitCreation() {
         center.awaitEvent(eventId, _ -> true);
         waitUntil().until(() -> !center.secondRegion.isReachable || center.secondRegion.events.containsKey(eventId));
     }
@@ -211,6 +235,7 @@ class RandomRevisionsTest {
         boolean isRefused = isPolled
                 ? publishDocument(document)
                 : sendChange("PUT", document, isCancelled ? List.of(409, 503) : List.of(200, 409, 503)) == 409;
+        followNextEvent();
         if (isRefused && !isCancelled) {
             // The event has ended, or every region that it runs in has cancelled it.
             assertThat(startedIdsAtCancel)
@@ -292,12 +317,12 @@ class RandomRevisionsTest {
     }
 
     private int sendChange(String method, ObjectNode document, List<Integer> expectedStatuses) {
-        JsonNode previous = center.sendGet("/events/" + eventId).body();
+        JsonNode previous = center.sendGet("/events/" + objectId).body();
         TestCenter.Response response =
-                center.sendRequest(method, "/events/" + eventId, method.equals("PUT") ? document : "");
+                center.sendRequest(method, "/events/" + objectId, method.equals("PUT") ? document : "");
         assertThat(response.status()).as("%s %s", history, response.body()).isIn(expectedStatuses);
         if (response.status() == 409) {
-            assertThat(center.sendGet("/events/" + eventId).body())
+            assertThat(center.sendGet("/events/" + objectId).body())
                     .as("%s", history)
                     .isEqualTo(previous);
         }

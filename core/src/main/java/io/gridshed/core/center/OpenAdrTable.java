@@ -1,7 +1,10 @@
 package io.gridshed.core.center;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.Decision;
@@ -13,6 +16,7 @@ import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.store.RecordStore;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,9 @@ import java.util.stream.Stream;
  * <i>sealed</i>: only the record store has it, until a change or a result version brings it back into the heap.
  */
 public final class OpenAdrTable {
+    /** The longest rebound that a region measures. */
+    public static final long TELEMETRY_AFTER_END_MILLIS = Duration.ofHours(3).toMillis();
+
     static final long MAX_TOTAL_REPORT_LENGTH = 64 << 20;
     /** This many events stay unsealed in any case, so that no poll overlaps both the change of an event and its seal. */
     static final int MIN_UNSEALED_EVENT_COUNT = 200;
@@ -73,7 +80,7 @@ public final class OpenAdrTable {
             return decision;
         }
         putObject(change.getObject());
-        sealEvents();
+        sealEvents(nowMillis);
         Decision.Builder result = decision.toBuilder();
         for (String eventId : change.getCancelledEventIdsList()) {
             events.findEvent(eventId)
@@ -93,14 +100,24 @@ public final class OpenAdrTable {
         String eventId = findObject(OpenAdrObject.Type.TYPE_EVENT, request.getEventId())
                 .map(OpenAdrTable::getEventId)
                 .orElse(request.getEventId());
-        Decision decision =
-                events.cancelEvents(request.toBuilder().setEventId(eventId).build(), nowMillis, earliestMillis);
+        Decision.Builder decision =
+                events
+                        .cancelEvents(request.toBuilder().setEventId(eventId).build(), nowMillis, earliestMillis)
+                        .toBuilder();
+        if (!events.isVersion5()) {
+            listOtherCancelledIds(request, decision.build())
+                    .forEach(otherId -> decision.mergeFrom(events.cancelEvents(
+                            request.toBuilder().setEventId(otherId).build(), nowMillis, earliestMillis)));
+        }
         Map<String, EventRecord> cancelled = Maps.uniqueIndex(decision.getEventsList(), EventRecord::getEventId);
         for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
             EventLink link = object.getLink();
             EventRecord event = cancelled.get(getEventId(object));
-            if (event != null && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
-                boolean hasEnded = event.getEndMillis() <= earliestMillis;
+            boolean hasNextShed = link.getNextShedMillis() != 0;
+            if ((event != null || (hasNextShed && request.getEventId().isEmpty()))
+                    && !link.getIsCancelled()
+                    && !link.getIsCancelledByOperator()) {
+                boolean hasEnded = event != null && !hasNextShed && event.getEndMillis() <= earliestMillis;
                 // The higher change count refuses a change that was prepared before this one.
                 OpenAdrObject.Builder successor = object.toBuilder().setChangeCount(object.getChangeCount() + 1);
                 // The modification time of a polled event is its server's.
@@ -115,7 +132,64 @@ public final class OpenAdrTable {
                 putObject(successor.build());
             }
         }
-        return decision;
+        return decision.build();
+    }
+
+    /** Returns the unfinished events, other than those of {@code decision}, of the OpenADR event whose identifier {@code request} names. */
+    private List<String> listOtherCancelledIds(CancelEvents request, Decision decision) {
+        return findObject(OpenAdrObject.Type.TYPE_EVENT, request.getEventId()).stream()
+                .flatMap(object -> object.getLink().getEventIdsList().stream())
+                .filter(eventId -> decision.getEventsList().stream()
+                        .noneMatch(event -> event.getEventId().equals(eventId)))
+                .filter(eventId -> events.findEvent(eventId)
+                        .filter(event -> !EventTable.isFinal(event))
+                        .isPresent())
+                .toList();
+    }
+
+    /** Returns the identifier for the next event of {@code object}. */
+    public static String getNextEventId(OpenAdrObject object) {
+        int eventCount = object.getLink().getEventIdsCount();
+        String lastNumber = getEventId(object).substring(getEventId(object).lastIndexOf('-') + 1);
+        return eventCount == 0
+                ? object.getId()
+                : object.getId() + "-"
+                        + (1
+                                + (getEventId(object).equals(object.getId())
+                                        ? 1
+                                        : requireNonNullElse(Ints.tryParse(lastNumber), eventCount)));
+    }
+
+    /** Returns {@code object} with the events that a restored center has recovered without their link. */
+    public OpenAdrObject linkRecoveredEvents(OpenAdrObject object) {
+        OpenAdrObject.Builder linked = object.toBuilder();
+        while (events.findEvent(getNextEventId(linked.build())).isPresent()) {
+            String eventId = getNextEventId(linked.build());
+            linked.getLinkBuilder().addEventIds(eventId).clearRequestedEndMillis();
+        }
+        return linked.build();
+    }
+
+    /** Returns the OpenADR event that {@code eventId} follows or has followed. */
+    Optional<OpenAdrObject> findByEventId(String eventId) {
+        return findObject(OpenAdrObject.Type.TYPE_EVENT, eventId).or(() -> storedEvents.findByEventId(eventId));
+    }
+
+    /** Returns false if {@code object} has no report descriptor, or its period is over, whatever its events do. */
+    public static boolean mayRequestTelemetry(OpenAdrObject object, long nowMillis) {
+        EventLink link = object.getLink();
+        return !link.getIsCancelled()
+                && !link.getIsCancelledByOperator()
+                && (link.getPeriodEndMillis() == 0
+                        ? link.getEventIdsCount() == 0
+                        : nowMillis < link.getPeriodEndMillis() + TELEMETRY_AFTER_END_MILLIS)
+                && object.getDocument().contains("reportDescriptors");
+    }
+
+    /** Returns whether {@code object} has a shed that no event holds yet. */
+    public static boolean hasNextShed(OpenAdrObject object) {
+        EventLink link = object.getLink();
+        return link.getNextShedMillis() != 0 && !link.getIsCancelled() && !link.getIsCancelledByOperator();
     }
 
     /** Returns the identifier of the event that follows {@code object}, or will once a revision sheds. */
@@ -171,15 +245,18 @@ public final class OpenAdrTable {
     void recordResultVersion(String eventId) {
         storedEvents.findByEventId(eventId).ifPresent(object -> {
             objects.putIfAbsent(object.getId(), object);
-            sealEvents();
+            // This time has passed, and the next change of an object seals by the present one.
+            sealEvents(object.getModifiedMillis());
         });
     }
 
-    private void sealEvents() {
+    private void sealEvents(long nowMillis) {
         List<OpenAdrObject> unsealed = listObjects(OpenAdrObject.Type.TYPE_EVENT);
         unsealed.stream()
                 .limit(Math.max(0, unsealed.size() - MIN_UNSEALED_EVENT_COUNT))
                 .filter(this::isSealable)
+                .filter(object ->
+                        events.isVersion5() || !(hasNextShed(object) || mayRequestTelemetry(object, nowMillis)))
                 .forEach(object -> objects.remove(object.getId()));
     }
 

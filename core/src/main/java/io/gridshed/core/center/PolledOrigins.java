@@ -15,7 +15,7 @@ import io.gridshed.core.region.RegionStateMachine;
 record PolledOrigins(OpenAdrTable openAdr) {
     /** Returns no bytes unless the event is polled. */
     ByteString encodeOrigin(String eventId) {
-        return openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+        return openAdr.findByEventId(eventId)
                 .filter(OpenAdrObject::hasOrigin)
                 .map(object -> object.toBuilder().setDocument("{}").build().toByteString())
                 .orElse(ByteString.EMPTY);
@@ -24,11 +24,15 @@ record PolledOrigins(OpenAdrTable openAdr) {
     void recoverOrigins(RegionStateMachine cell) {
         for (RegionEvent event : cell.getEvents()) {
             ByteString origin = EventSteps.getWholeSpec(event.getSpec()).getOrigin();
+            String objectId = event.getEventId().replaceFirst("^(oe-\\w+)-\\d+$", "$1");
             if (!origin.isEmpty()
-                    && openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, event.getEventId())
+                    && openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, objectId)
                             .isEmpty()) {
                 openAdr.putObject(parseMessage(OpenAdrObject.parser(), origin.toByteArray(), "The origin of an event"));
             }
+            openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, objectId)
+                    .map(openAdr::linkRecoveredEvents)
+                    .ifPresent(openAdr::putObject);
         }
     }
 }

@@ -1,0 +1,34 @@
+# One OpenADR event dispatches many events
+
+## Problem
+
+[Steps](event-steps.md) made one OpenADR event one event, which cannot shed after its end or beyond 7 days. A grid operator that keeps one standing event, and amends it from 0 for each dispatch, got a refusal from the second week on.
+
+## Invariants
+
+1. A finished event stays finished. A later shed is another event, `ID-2`, and inherits nothing.
+2. A later event never continues a shed of an earlier one. That would escape its opt-outs, its duration limits and an operator's earlier end, so such an extension is refused.
+3. A cancel of the OpenADR event, by its owner or at the center, ends all of its events, and those that do not exist yet.
+4. The center creates an event by itself only for a document that no approval threshold applies to.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reopen the ended event | Its result is published, and its devices' periods are sealed |
+| Lift the 7 days | The event would have no result until its end, and its control group shrinks with each occurrence |
+| An event per occurrence, with inheritance | That was the design before steps, and each inheritance had its bugs |
+| **Another event only where one cannot hold the shed** | Taken. Documents that worked keep their one event |
+
+A paused event whose next shed would outlast its 7 days is cancelled in the entry that creates its successor. Ending it first would take two entries, and a refusal of the second would leave half of a request.
+
+## What failed
+
+`RandomRevisionsTest` failed at once, because its model knew one event per document. It now follows the newest event, and asserts that the previous one had ended and was not cancelled.
+
+## Limits
+
+- A cancel at one region's own API does not reach a later event.
+- A polled schedule gets its next event only while its server answers.
+- An endless schedule with pauses stays refused, as it was before steps.
+- A poll still takes one request per about 20 granted targets, and cannot see a target that was not granted. The server decides both.
