@@ -137,6 +137,7 @@ def create_body(method: str, path: str, program_id: str) -> bytes | None:
         "/v1/event-previews": create_event_body(),
         "/v1/events": create_event_body(name="n" * 500),
         "/v1/events/{event_id}": {"target_mw": 0.002, "confirm": True},
+        "/v1/events/{event_id}/amend-previews": {"target_mw": 0.002, "confirm": True},
         "/v1/events/{event_id}/results/method": {"method": "control_group", "reason": "r" * 500},
         "/v1/programs/{name}": {"max_events_per_season": 10},
         "/v1/tokens": {"principal": "p" * 64, "role": "viewer"},

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { findTargetStep, listAmendedSteps } from "../../main/resources/console/scripts/model/event-steps.js";
+import { TimeZone } from "../../main/resources/console/scripts/core/time-zone.js";
+import { findTargetStep, parseSteps } from "../../main/resources/console/scripts/model/event-steps.js";
 
 /** @param {number} hour */
 const formatHour = (hour) => new Date(Date.UTC(2027, 6, 1, hour)).toISOString();
@@ -19,22 +20,26 @@ const EARLY_MILLIS = Date.parse(formatHour(8));
 test("the target is that of the present or next step above 0 MW, and not the peak", () => {
   assert.equal(findTargetStep(EVENT, EARLY_MILLIS)?.target_mw, 1);
   assert.equal(findTargetStep(EVENT, Date.parse(formatHour(13)))?.target_mw, 1.5);
-  assert.deepEqual(
-    listAmendedSteps(EVENT, { target_mw: 2 }, EARLY_MILLIS),
-    createSteps([10, 2], [11, 2.5], [12, 0], [14, 1.5]),
-  );
 });
 
-test("a start shifts the steps, and an end cuts them", () => {
+const UTC = new TimeZone("UTC");
+
+test("a time after midnight is on the next day", () => {
   assert.deepEqual(
-    listAmendedSteps(EVENT, { start: formatHour(11), end: formatHour(14) }, EARLY_MILLIS),
-    createSteps([11, 1], [12, 2.5], [13, 0]),
+    parseSteps("23:00, 1\n1:00, 2\n2:00, 0", UTC, formatHour(22)),
+    createSteps([23, 1], [25, 2], [26, 0]),
   );
+  assert.deepEqual(parseSteps("0:00, 1", UTC, formatHour(22)), createSteps([24, 1]));
 });
 
-test("new steps replace the target from the first one on", () => {
-  assert.deepEqual(
-    listAmendedSteps({ ...EVENT, steps: undefined }, { steps: createSteps([13, 5]) }, EARLY_MILLIS),
-    createSteps([10, 2.5], [13, 5]),
-  );
-});
+for (const [text, expected] of /** @type {const} */ ([
+  ["18:00, 1\n17:00, 2", /Line 2 of the steps must be later than the line before it/],
+  ["18:00, 0.0001", /Line 1 of the steps must have 0 MW, or at least 0.001/],
+  ["2027-02-30 18:00, 1", /The date 2027-02-30 does not exist/],
+  ["2027-13-01 18:00, 1", /The date 2027-13-01 does not exist/],
+  ["25:00, 1", /Line 1 of the steps must have a time and MW/],
+])) {
+  test(`refuses the steps ${JSON.stringify(text)}`, () => {
+    assert.throws(() => parseSteps(text, UTC, formatHour(10)), expected);
+  });
+}

@@ -73,6 +73,7 @@ export function createLiveEvent(overrides, state = "active") {
       scope: {},
       target_mw: 100,
       start: new Date(START_MILLIS).toISOString(),
+      earliest_command: new Date(START_MILLIS - 600_000).toISOString(),
       end: "2027-07-01T23:00:00Z",
       hard_end: "2027-07-01T23:06:00Z",
       restore_window_s: 360,

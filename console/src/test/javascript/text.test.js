@@ -32,6 +32,20 @@ for (const [message, expected] of /** @type {const} */ ([
     "target_mw=9.000 is more than 2.0 times the capacity of 1.500 MW.",
     "The target of 9 MW is more than 2.0 times the capacity at the start, 1.500 MW.",
   ],
+  ["target_mw=1.0E-4 is too low", "The target of 0.0001 MW is too low"],
+  ["precool_s needs a start", "The pre-cooling needs a start"],
+  [
+    "scope: scope.programs must have 1 to 5000 elements, or be left out",
+    "Enter 1 to 5000 programs, or leave the field blank",
+  ],
+  [
+    "The end must be after the last step's start=2027-07-01T22:00:00Z",
+    "The end must be after the last step's start, 2027-07-01 17:00:00 CDT",
+  ],
+  [
+    "max_rebound_mw=0.1 cannot be met: with restore_window_s=360, the planned return exceeds it by 0.200 MW.",
+    "The rebound limit of 0.1 MW cannot be met: with the restore window of 6 min, the planned return exceeds it by 0.200 MW.",
+  ],
   ["region=north has no device_id=a_b", "Region north has no device ID a_b"],
   ["Unknown event_id: peak", "Unknown event ID peak"],
   ["event_id=peak has no round_number=7", "Event ID peak has no round number 7"],

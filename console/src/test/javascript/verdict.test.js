@@ -47,6 +47,15 @@ const ACTIVE_CASES = [
     { measured_mw: 60, ...changeSouth({ settling_mw: 25 }) },
     "critical: Below target",
   ],
+  ["the measurement still includes a cancelled share", changeSouth({ state: "cancelled" }), "critical: Share lost"],
+  [
+    "sent commands would cover only the deficit that a cancelled share has caused so far",
+    {
+      measured_mw: 80,
+      regions: [createRegion("north", { settling_mw: 19 }), createRegion("south", { state: "cancelled" })],
+    },
+    "critical: Below target",
+  ],
   ["an alarm is raised", { alarms: ["no_reported_load"] }, "critical: Target holds · alarm"],
   ["a region is cut off", { unreachable_regions: ["east"] }, "critical: Total unknown"],
   ["a region has no measurement", changeSouth({ measured_mw: undefined }), "warning: Measuring"],

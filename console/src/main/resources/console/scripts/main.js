@@ -14,6 +14,7 @@ import {
 import { html, patchChildren } from "./core/dom.js";
 import { parseAddress } from "./core/navigation.js";
 import { openCancelAllDialog } from "./dialogs/cancel-events.js";
+import { closeObsoleteTokenDialog, openTokenDialog } from "./dialogs/replace-token.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createDevicePage } from "./pages/device.js";
 import { createDevicesPage } from "./pages/devices.js";
@@ -55,8 +56,22 @@ const PAGE_FACTORIES = {
   proof: createProofPage,
 };
 
+/** @type {Map<string, string[]>} the identifiers that a page's address must have */
+const REQUIRED_PARAMETERS = new Map([
+  ["event", ["event"]],
+  ["device", ["device"]],
+  ["home", ["home"]],
+  ["result", ["event"]],
+  ["proof", ["event", "device"]],
+]);
+
+const site = document.querySelector("meta[name=site]")?.getAttribute("content") ?? "";
 const root = document.body.appendChild(html.div());
 let isSigningOut = false;
+
+/** @type {Promise<boolean> | undefined} */
+let signOnCheck;
+let isSignOnEnabled = false;
 
 /** @param {string} [errorText] */
 async function showSignIn(errorText) {
@@ -65,12 +80,16 @@ async function showSignIn(errorText) {
     saveGrant({ token });
     signIn();
   };
-  patchChildren(root, renderSignIn(submitToken, undefined, errorText));
-  if ((await fetchIsSignOnEnabled()) && !root.querySelector("header")) {
-    patchChildren(
-      root,
-      renderSignIn(submitToken, () => startSignOn().catch((error) => showSignIn(error.message)), errorText),
-    );
+  const signOn = () => startSignOn().catch((error) => showSignIn(error.message));
+  const renderForm = () =>
+    patchChildren(root, renderSignIn(site, submitToken, isSignOnEnabled ? signOn : undefined, errorText));
+  document.title = `Sign in · Gridshed ${site}`;
+  renderForm();
+  // A region's node has no single sign-on.
+  signOnCheck ??= site === "center" ? fetchIsSignOnEnabled() : Promise.resolve(false);
+  isSignOnEnabled = await signOnCheck;
+  if (!root.querySelector("header")) {
+    renderForm();
   }
 }
 
@@ -90,7 +109,7 @@ async function signIn() {
   }
   // A form that is submitted twice must start one console.
   if (!root.querySelector("header")) {
-    startConsole(new ApiClient(getToken, (error) => signOut(error.message)), session);
+    startConsole(session);
   }
 }
 
@@ -122,11 +141,14 @@ async function signOutUser() {
   signOut(reason);
 }
 
-/**
- * @param {ApiClient} api
- * @param {Api.Session} session
- */
-function startConsole(api, session) {
+/** @param {Api.Session} session */
+function startConsole(session) {
+  const api = new ApiClient(getToken, ({ message }) =>
+    context.openDialogs.size > 0 && readGrant()
+      ? openTokenDialog(context, message, () => signOut(message))
+      : signOut(message),
+  );
+  /** @type {Context} */
   const context = new Context(api, session, renderConsole);
   const pages = new Map(Object.entries(PAGE_FACTORIES));
 
@@ -139,15 +161,23 @@ function startConsole(api, session) {
   }
 
   function runTick() {
+    closeObsoleteTokenDialog();
     context.refreshData();
     renderConsole();
   }
 
   function openPage() {
     const { pageName, parameters } = parseAddress(location.hash);
-    context.page = context.canOpenPage(pageName)
-      ? (pages.get(pageName) ?? createOverviewPage)(context, parameters)
-      : createUnavailablePage(session);
+    // A browser removes the segments "." and ".." from a path.
+    const missingName = REQUIRED_PARAMETERS.get(pageName)?.find((name) => /^\.{0,2}$/.test(parameters.get(name) ?? ""));
+    if (!context.canOpenPage(pageName)) {
+      const { role } = context.session.principal;
+      context.page = createUnavailablePage(`The console of ${session.site} has no such page for the role ${role}.`);
+    } else if (missingName) {
+      context.page = createUnavailablePage(`The address names no ${missingName}. Choose one from its section above.`);
+    } else {
+      context.page = (pages.get(pageName) ?? createOverviewPage)(context, parameters);
+    }
     runTick();
     root.querySelector("main")?.focus({ preventScroll: true });
     scrollTo(0, 0);
@@ -169,16 +199,12 @@ function startConsole(api, session) {
 }
 
 /**
- * @param {Api.Session} session
+ * @param {string} reason
  * @returns {Page}
  */
-function createUnavailablePage({ principal, site }) {
+function createUnavailablePage(reason) {
   const title = "Page not available";
-  return {
-    title,
-    renderPage: () =>
-      renderPageHeader(title, `The console of ${site} has no such page for the role ${principal.role}.`),
-  };
+  return { title, renderPage: () => renderPageHeader(title, reason) };
 }
 
 await finishSignOn().catch((error) => sessionStorage.setItem(SIGN_OUT_REASON_KEY, error.message));

@@ -71,7 +71,7 @@ export class ApiClient {
 
   /**
    * @param {() => string | Promise<string>} getToken
-   * @param {(error: ApiError) => void} onUnauthenticated called when the node refuses the token
+   * @param {(error: ApiError) => void} onUnauthenticated called when the node refuses the present token
    */
   constructor(getToken, onUnauthenticated) {
     this.#getToken = getToken;
@@ -153,10 +153,11 @@ export class ApiClient {
   async #sendRequest({ method, path, body }, headers, timeoutMillis, responseType) {
     /** @type {Api.Problem} */
     let problem;
+    const token = await this.#getToken();
     try {
       const response = await fetch(path, {
         method,
-        headers: { Authorization: `Bearer ${await this.#getToken()}`, "Content-Type": "application/json", ...headers },
+        headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
         body: body instanceof Blob ? body : JSON.stringify(body),
         signal: AbortSignal.timeout(timeoutMillis),
       });
@@ -168,7 +169,7 @@ export class ApiClient {
       throw new ApiError();
     }
     const error = new ApiError(problem);
-    if (error.hasType("unauthenticated")) {
+    if (error.hasType("unauthenticated") && token === (await this.#getToken())) {
       this.#onUnauthenticated(error);
     }
     throw error;

@@ -122,7 +122,7 @@ export class Context {
 
   /** Reloads the live state and the page's data: all of it if `isForced`, otherwise what is due. */
   refreshData(isForced = false) {
-    this.#clock.refreshValue();
+    this.#clock.refreshValue(isForced);
     this.monitor.refreshState(isForced);
     this.approvals?.refreshValue(isForced);
     this.notice?.updater?.refreshValue();

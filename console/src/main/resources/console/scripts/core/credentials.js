@@ -140,12 +140,17 @@ async function fetchGrant(path, request) {
   };
 }
 
-/** A region's node has no such route. */
-export function fetchIsSignOnEnabled() {
-  return anonymousApi.readJson("v1/sign-on").then(
-    (/** @type {Api.SignOn} */ signOn) => signOn.is_enabled,
-    () => false,
-  );
+/** Asks the center until it answers. */
+export async function fetchIsSignOnEnabled() {
+  for (;;) {
+    try {
+      /** @type {Api.SignOn} */
+      const signOn = await anonymousApi.readJson("v1/sign-on");
+      return signOn.is_enabled;
+    } catch {
+      await new Promise((resolve) => setTimeout(resolve, RENEWAL_RETRY_MILLIS));
+    }
+  }
 }
 
 /** Leaves the console for the provider's page. */

@@ -4,6 +4,7 @@
 /** @typedef {Record<string, string | number | boolean | undefined | ((event: Event) => void)>} Attributes */
 /** @typedef {(first?: Attributes | Child, ...children: Child[]) => Element} ElementBuilder */
 
+const SCROLL_MARGIN_PIXELS = 60;
 const HANDLER_NAMES = /** @type {const} */ (["onclick", "oninput", "onsubmit"]);
 
 /** One builder per tag: `html.p({ class: "note" }, "text")`. The attributes are optional. */
@@ -120,4 +121,14 @@ function createNodes(content) {
     return content.flatMap(createNodes);
   }
   return [content instanceof Node ? content : new Text(content || "")];
+}
+
+/**
+ * Scrolls the page until `element` begins just below the header, which stays in view and varies in height.
+ *
+ * @param {Element | null} element
+ */
+export function scrollBelowHeader(element) {
+  const headerBottom = Math.max(0, document.querySelector("header")?.getBoundingClientRect().bottom ?? 0);
+  scrollBy(0, (element?.getBoundingClientRect().top ?? headerBottom) - headerBottom - SCROLL_MARGIN_PIXELS);
 }

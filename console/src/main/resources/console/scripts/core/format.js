@@ -2,6 +2,8 @@
 
 export const UNKNOWN = "–";
 
+const MAX_NAME_COUNT = 4;
+
 /** @type {Map<number, Intl.NumberFormat>} */
 const numberFormats = new Map();
 
@@ -99,15 +101,24 @@ export function formatConstant(name) {
   return words.charAt(0).toUpperCase() + words.slice(1);
 }
 
-/** @param {Pick<Api.EventSummary, "scope" | "left_out_regions"> & Partial<Api.EventSummary>} event */
-export function formatScope({ scope, left_out_regions: leftOut, locally_cancelled_regions: cancelled = [] }) {
+/**
+ * @param {Pick<Api.EventSummary, "scope"> & Partial<Api.EventSummary>} event
+ * @param {number} [maxNameCount] of each filter
+ */
+export function formatScope(
+  { scope, left_out_regions: leftOut = [], locally_cancelled_regions: cancelled = [] },
+  maxNameCount = MAX_NAME_COUNT,
+) {
+  /** @type {(noun: string, names?: string[]) => string} */
+  const formatFilter = (noun, names) => formatNames(noun, names, undefined, maxNameCount);
   const parts = [
-    formatNames("region", scope.regions),
-    formatNames("substation", scope.substations),
-    formatNames("feeder", scope.feeders),
-    formatNames("type", scope.device_types?.map(formatConstant)),
-    leftOut.length > 0 && `${formatNames("region", leftOut)} left out`,
-    cancelled.length > 0 && `${formatNames("region", cancelled)} cancelled locally`,
+    formatFilter("region", scope.regions),
+    formatFilter("substation", scope.substations),
+    formatFilter("feeder", scope.feeders),
+    formatFilter("program", scope.programs),
+    formatFilter("type", scope.device_types?.map(formatConstant)),
+    leftOut.length > 0 && `${formatFilter("region", leftOut)} left out`,
+    cancelled.length > 0 && `${formatFilter("region", cancelled)} cancelled locally`,
   ];
   return parts.filter(Boolean).join(" · ") || "Whole fleet";
 }
@@ -124,9 +135,10 @@ export function formatCoverage(exemption) {
  * @param {string} noun
  * @param {string[] | undefined} names
  * @param {number} [totalCount] if `names` is itself truncated
+ * @param {number} [maxNameCount]
  */
-export function formatNames(noun, names = [], totalCount = names.length) {
-  const shown = names.slice(0, 4);
+export function formatNames(noun, names = [], totalCount = names.length, maxNameCount = MAX_NAME_COUNT) {
+  const shown = names.slice(0, maxNameCount);
   const rest = totalCount > shown.length ? ` and ${formatNumber(totalCount - shown.length)} more` : "";
   return totalCount === 0 ? "" : `${formatConstant(noun)}${totalCount === 1 ? "" : "s"} ${shown.join(", ")}${rest}`;
 }

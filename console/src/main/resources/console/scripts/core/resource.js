@@ -44,6 +44,11 @@ export class Resource {
     await this.#lastLoad;
   }
 
+  /** Starts a load unless one began within `delayMillis`. @param {number} delayMillis */
+  refreshAfter(delayMillis) {
+    return this.refreshValue(Math.abs(Date.now() - this.#requestedMillis) >= delayMillis);
+  }
+
   /** Returns a value that was requested after this call began, or throws the error of that request. */
   async fetchCurrentValue() {
     await this.#lastLoad;

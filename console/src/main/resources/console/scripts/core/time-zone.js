@@ -58,9 +58,13 @@ export class TimeZone {
    * Returns the ISO-8601 instant of a local time.
    *
    * @param {string} localTime the value of a `datetime-local` input
-   * @throws {RangeError} if a change of offset skips or repeats that time
+   * @throws {RangeError} if the calendar lacks the date, or a change of offset skips or repeats that time
    */
   parseLocal(localTime) {
+    const date = localTime.slice(0, 10);
+    if (new Date(date).toJSON()?.slice(0, 10) !== date) {
+      throw new RangeError(`The date ${date} does not exist.`);
+    }
     const localMillis = Date.parse(`${localTime}Z`);
     const offsets = new Set([-DAY_MILLIS, DAY_MILLIS].map((shift) => this.getOffsetMillis(localMillis + shift)));
     const [offset, otherOffset] = [...offsets].filter(

@@ -1,15 +1,15 @@
 /** @file Collects, confirms and sends an amendment. It holds only the fields that the operator changed. */
 
-import { encodePath } from "../core/api.js";
-import { formatEstimate, formatEventCount, formatQuantity, formatTarget, sumValues } from "../core/format.js";
+import { ApiError, encodePath } from "../core/api.js";
+import { formatTarget, sumValues } from "../core/format.js";
 import { checkStart, getRampInStartMillis } from "../model/event-schedule.js";
-import { findTargetStep, listAmendedSteps, parseSteps } from "../model/event-steps.js";
+import { findPeakMw, findTargetStep, parseSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
-import { renderCallout, renderFigures, renderResource } from "../views/components.js";
-import { renderSteps, renderStepsField } from "../views/event-steps.js";
+import { renderCallout, renderResource } from "../views/components.js";
+import { renderStepsField } from "../views/event-steps.js";
 import { MAX_DURATION_MINUTES, renderField, TARGET_INPUT, TIME_INPUT, WINDOW_INPUT } from "../views/forms.js";
 import { openFormDialog } from "./dialog.js";
-import { renderEventTimes } from "./event-times.js";
+import { createAmendPreview, renderAmendSummary, renderApprovalWarning, renderRequestFields } from "./event-review.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
@@ -64,13 +64,18 @@ export function openAmendDialog(context, resource) {
       const { status } = await resource.fetchCurrentValue();
       const stepsText = values.getText("steps");
       if (stepsText) {
+        if (request.target_mw !== undefined || request.start !== undefined) {
+          throw new Error(
+            "New steps cannot come with another Target or Start. Enter that as the first of the New steps.",
+          );
+        }
         const referenceMillis = Math.max(context.getNowMillis(), Date.parse(status.event.start));
         request.steps = parseSteps(stepsText, timeZone, new Date(referenceMillis).toISOString());
         // The API would otherwise take a last step of 0 for the end.
         request.end ??= status.event.end;
       }
       checkStart(request.start, context.getNowMillis());
-      checkTimes(computeTimes(status.event, request), context.getNowMillis());
+      checkTimes(request.start ?? status.event.start, request.end ?? status.event.end, context.getNowMillis());
       return createChange(context, resource, status, request);
     },
   });
@@ -120,28 +125,13 @@ function createRequest(values, present, timeZone) {
 }
 
 /**
- * @param {Api.EventSummary} event
- * @param {Api.AmendRequest} request
- */
-function computeTimes(
-  event,
-  { start = event.start, end = event.end, restore_window_s: windowSeconds = event.restore_window_s },
-) {
-  return {
-    start,
-    end,
-    ramp_in_s: event.ramp_in_s,
-    hard_end: new Date(Date.parse(end) + windowSeconds * 1000).toISOString(),
-  };
-}
-
-/**
  * The dialog converts the times of an error message to the form's zone.
  *
- * @param {{ start: string, end: string }} times
+ * @param {string} start
+ * @param {string} end
  * @param {number} nowMillis
  */
-function checkTimes({ start, end }, nowMillis) {
+function checkTimes(start, end, nowMillis) {
   const durationMinutes = (Date.parse(end) - Date.parse(start)) / 60_000;
   if (durationMinutes <= 0 || durationMinutes > MAX_DURATION_MINUTES) {
     throw new RangeError(`The end (${end}) must be after the start (${start}), by at most 7 days.`);
@@ -160,7 +150,11 @@ function checkTimes({ start, end }, nowMillis) {
  */
 async function createChange(context, resource, status, request) {
   const { event } = status;
-  const preview = status.assigned_count > 0 ? undefined : await fetchPreview(context, event, request);
+  const preview = createAmendPreview(context, event.event_id, request);
+  await preview.refreshValue();
+  if (preview.error instanceof ApiError && preview.error.hasType("invalid-request")) {
+    throw preview.error;
+  }
   /** @param {Api.EventStatus} eventStatus */
   const serializeValues = (eventStatus) =>
     JSON.stringify([
@@ -175,11 +169,13 @@ async function createChange(context, resource, status, request) {
     renderDetails: () => renderResource(resource, (live) => renderAmendment(context, live.status, request, preview)),
     confirmLabel: "Amend event",
     subject: `Amendment of ${event.event_id}`,
-    resource,
+    resource: { refreshValue: () => [resource.refreshValue(), preview.refreshValue()] },
     checkPrecondition: async () => {
       const previousValues = reviewedValues;
       reviewedValues = serializeValues((await resource.fetchCurrentValue()).status);
       if (reviewedValues !== previousValues) {
+        // The dialog shows a failure as the resource's error.
+        await preview.fetchCurrentValue().catch(() => undefined);
         throw new Error("The event has changed since your review. Check the present values above, and confirm again.");
       }
     },
@@ -191,48 +187,16 @@ async function createChange(context, resource, status, request) {
  * @param {Context} context
  * @param {Api.EventStatus} status
  * @param {Api.AmendRequest} request
- * @param {Api.EventPreview | undefined} preview of an event that has no devices yet
+ * @param {Resource<Api.AmendPreview>} preview
  */
 function renderAmendment(context, status, request, preview) {
-  const { event, command_limit_percent: limitPercent } = status;
-  const nowMillis = context.getNowMillis();
-  const steps = listAmendedSteps(event, request, nowMillis);
-  const hasSteps = Boolean(event.steps ?? request.steps);
-  const targetMw = getPeakMw(steps);
-  const presentMw = getPeakMw(listAmendedSteps(event, {}, nowMillis));
-  const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
-
   const unreachableRegions = status.unreachable_regions.join(", ");
-  const closedRegions = listClosedRegions(status);
-  const openRegions = Object.keys(event.shares_mw).filter((region) => !closedRegions.includes(region));
-  const openMw = (sumValues(openRegions, (region) => event.shares_mw[region]) * targetMw) / event.target_mw;
-  const capacityMw = unreachableRegions ? undefined : (preview ?? status.plan)?.capacity_mw;
-  const expectedHomeCount =
-    homeCount > 0 && event.target_mw > 0
-      ? (homeCount * Math.min(targetMw, Math.max(event.target_mw, capacityMw ?? targetMw))) / event.target_mw
-      : preview?.home_count;
+  const { value, error } = preview;
   return [
-    renderFigures([
-      [hasSteps ? "Highest target" : "Target", formatTarget(targetMw), `now ${formatTarget(presentMw)}`],
-      ["Capacity", `${formatQuantity(capacityMw)} MW`, preview ? "for the whole event" : "until the present end"],
-      [
-        "Homes",
-        formatEstimate(unreachableRegions ? undefined : expectedHomeCount, 2),
-        `now ${formatEventCount(status, "assigned_home_count")}`,
-      ],
-      ["Limit on commanded load", `${request.command_limit_percent ?? limitPercent}%`, `now ${limitPercent}%`],
-    ]),
-    renderEventTimes(context, openRegions, computeTimes(event, request), event),
-    capacityMw !== undefined &&
-      capacityMw < targetMw &&
-      renderCallout("warning", `Capacity is ${formatQuantity(targetMw - capacityMw)} MW short of the target.`),
-    hasSteps && renderSteps(steps, context.getEventTimeZone(event)),
-    closedRegions.length > 0 &&
-      renderCallout(
-        "critical",
-        `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share.` +
-          (event.target_mw > 0 ? ` The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.` : ""),
-      ),
+    value && !error
+      ? [renderAmendSummary(context, value, status.event, status), renderApprovalWarning(value.approval_total_mw)]
+      : renderRequestFields(request, context.getEventTimeZone(status.event), error),
+    renderClosedRegions(context, status, value?.event),
     unreachableRegions &&
       renderCallout(
         "critical",
@@ -241,23 +205,24 @@ function renderAmendment(context, status, request, preview) {
   ];
 }
 
-/** @param {Api.TargetStep[]} steps */
-function getPeakMw(steps) {
-  return Math.max(0, ...steps.map((step) => step.target_mw));
-}
-
 /**
- * Quotes an event that has no devices yet. A failed preview must not prevent the amendment.
- *
  * @param {Context} context
- * @param {Api.EventSummary} event
- * @param {Api.AmendRequest} request
+ * @param {Api.EventStatus} status
+ * @param {Api.EventSummary | undefined} amended
  */
-function fetchPreview(context, event, request) {
-  const { scope, priority } = event;
-  const { end } = computeTimes(event, request);
-  const steps = listAmendedSteps(event, request, context.getNowMillis());
-  /** @type {Promise<Api.EventPreview>} */
-  const preview = context.api.readJson("v1/event-previews", { scope, end, priority, steps });
-  return preview.catch(() => undefined);
+function renderClosedRegions(context, status, amended) {
+  const closedRegions = listClosedRegions(status);
+  const openShares = Object.entries(amended?.shares_mw ?? {}).filter(([region]) => !closedRegions.includes(region));
+  const openMw = amended?.target_mw
+    ? (sumValues(openShares, ([, shareMw]) => shareMw) * findPeakMw(amended, context.getNowMillis())) /
+      amended.target_mw
+    : undefined;
+  return (
+    closedRegions.length > 0 &&
+    renderCallout(
+      "critical",
+      `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share.` +
+        (openMw === undefined ? "" : ` The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.`),
+    )
+  );
 }

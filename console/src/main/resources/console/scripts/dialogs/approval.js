@@ -1,10 +1,19 @@
 /** @file The dialogs that approve or reject a request which needs a second person. */
 
 import { encodePath } from "../core/api.js";
-import { formatConstant, formatTarget } from "../core/format.js";
-import { renderCallout, renderProperties } from "../views/components.js";
+import { localizeMessage } from "../core/api-messages.js";
+import { html } from "../core/dom.js";
+import { formatTarget } from "../core/format.js";
+import { renderCallout } from "../views/components.js";
 import { renderField, TEXT_INPUT } from "../views/forms.js";
 import { openChangeDialog } from "./dialog.js";
+import {
+  createAmendPreview,
+  createEventPreview,
+  renderAmendSummary,
+  renderPreviewSummary,
+  renderRequestFields,
+} from "./event-review.js";
 
 /** @import { Context } from "../core/context.js" */
 
@@ -17,17 +26,29 @@ export function isOwnRequest({ session }, approval) {
 }
 
 /**
+ * Returns whether the requested event's end has passed. A duration without a start counts from the approval.
+ *
+ * @param {Context} context
+ * @param {Api.Approval} approval
+ */
+export function hasRequestEnded(context, { creation, proposed_event: proposed }) {
+  const isEndFixed = !creation || Boolean(creation.end ?? creation.start ?? creation.steps);
+  return isEndFixed && proposed !== undefined && Date.parse(proposed.end) <= context.getNowMillis();
+}
+
+/**
  * @param {Context} context
  * @param {Api.Approval} approval
  */
 export function openApproveDialog(context, approval) {
+  const review = createReview(context, approval);
   const isOverride = isOwnRequest(context, approval);
   // Only a refusal replaces what is shown, so that the total cannot change just before the click.
   let shown = approval;
   openChangeDialog(context, {
     title: isOverride ? "Dispatch without a second approver?" : `Approve the request for ${approval.event_id}?`,
     renderDetails: () => [
-      renderRequest(context, shown),
+      review.renderReview(shown),
       isOverride && [
         renderCallout("warning", "An emergency override is audited and raises an alert."),
         renderField("Reason", { ...TEXT_INPUT, name: "reason", required: true }),
@@ -35,6 +56,7 @@ export function openApproveDialog(context, approval) {
     ],
     confirmLabel: isOverride ? "Override and dispatch" : "Approve and dispatch",
     subject: `Approval for ${approval.event_id}`,
+    resource: review.preview,
     onRefused: async () => {
       /** @type {Api.ApprovalPage} */
       const page = await context.api.readJson("v1/approvals?limit=1000").catch(() => ({ items: [] }));
@@ -53,9 +75,11 @@ export function openApproveDialog(context, approval) {
  * @param {Api.Approval} approval
  */
 export function openRejectDialog(context, approval) {
+  const review = createReview(context, approval);
   openChangeDialog(context, {
     title: `Reject the request for ${approval.event_id}?`,
-    renderDetails: () => renderRequest(context, approval),
+    renderDetails: () => review.renderReview(approval),
+    resource: review.preview,
     confirmLabel: "Reject request",
     subject: `Rejection for ${approval.event_id}`,
     createRequest: () => ({ method: "POST", path: encodePath`v1/approvals/${approval.approval_id}/reject` }),
@@ -63,56 +87,39 @@ export function openRejectDialog(context, approval) {
 }
 
 /**
- * Shows every field of the request, so that nothing is approved unseen.
+ * Previews the request anew, as its approval quotes it anew.
  *
  * @param {Context} context
  * @param {Api.Approval} approval
  */
-function renderRequest(context, approval) {
-  const { creation, amendment, proposed_event: proposed, present_event: present } = approval;
-  const { scope = creation && {}, steps, confirm, ...fields } = creation ?? amendment ?? {};
-  const { timeZone } = context;
-  return renderProperties([
-    [creation ? "New event by" : "Amend by", approval.requested_by],
-    ["All events together", formatTarget(approval.total_mw)],
-    ["Present target", present && formatTarget(present.target_mw)],
-    ["Present scope", present && formatWholeScope(present.scope)],
-    ["Present end", present && timeZone.formatDateTime(present.end)],
-    ["Scope", scope && formatWholeScope(scope)],
-    ["Hard end", proposed && timeZone.formatDateTime(proposed.hard_end)],
-    ["Request expires", timeZone.formatDateTime(approval.expires_at)],
-    [
-      "Warnings",
-      confirm ? "The requester has confirmed any warning, such as of a target above the capacity." : undefined,
-    ],
-    [
-      "Steps",
-      steps
-        ?.map((step) => `${timeZone.formatDateTime(step.start ?? "")}: ${formatTarget(step.target_mw ?? 0)}`)
-        .join("; "),
-    ],
-    ...Object.entries(fields).map(
-      ([name, value]) =>
-        /** @type {[string, string]} */ ([
-          formatConstant(name).replace(/ mw\b/, " MW").replace(/ s$/, " (s)"),
-          ["start", "end"].includes(name)
-            ? timeZone.formatDateTime(String(value))
-            : typeof value === "object"
-              ? JSON.stringify(value)
-              : String(value),
-        ]),
+function createReview(context, { event_id: eventId, creation, amendment = {} }) {
+  const eventPreview = creation && createEventPreview(context, creation);
+  const amendPreview = createAmendPreview(context, eventId, amendment);
+  const preview = eventPreview ?? amendPreview;
+  const request = creation ?? amendment;
+  /** @param {Api.EventSummary | undefined} present */
+  const renderPreview = (present) => {
+    if (eventPreview?.value && !preview.error) {
+      const { value } = eventPreview;
+      const warnings = value.warnings.map((text) => localizeMessage(text, context.getEventTimeZone(value.event)));
+      return [
+        renderPreviewSummary(context, value),
+        warnings.length > 0 && renderCallout("warning", warnings.join(" ")),
+      ];
+    }
+    return amendPreview.value && present && !preview.error
+      ? renderAmendSummary(context, amendPreview.value, present, context.monitor.findStatus(eventId))
+      : renderRequestFields(request, context.timeZone, preview.error);
+  };
+  /** @param {Api.Approval} approval */
+  const renderReview = (approval) => [
+    html.p(
+      `${creation ? "New event" : "Amendment"}${creation?.name ? ` "${creation.name}"` : ""} by ${approval.requested_by}. `,
+      html.strong(`All events together: ${formatTarget(approval.total_mw)}.`),
+      ` The request expires at ${context.timeZone.formatDateTime(approval.expires_at)}.`,
+      request.confirm && " Its author has confirmed any warning.",
     ),
-  ]);
-}
-
-/**
- * Names every filter and each of its values.
- *
- * @param {Api.Scope} scope
- */
-function formatWholeScope(scope) {
-  const filters = Object.entries(scope)
-    .filter(([, values]) => values?.length > 0)
-    .map(([name, values]) => `${formatConstant(name)} ${values.join(", ")}`);
-  return filters.join(" · ") || "Whole fleet";
+    renderPreview(approval.present_event),
+  ];
+  return { preview, renderReview };
 }

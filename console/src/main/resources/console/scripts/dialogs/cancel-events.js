@@ -31,6 +31,7 @@ export function openCancelDialog(context, resource) {
           ["Devices", formatEventCount(status, "assigned_count")],
         ]),
         renderEventTimes(context, regions, status.event),
+        renderReboundWarning([status.event]),
         status.event.state === "cancelled" &&
           renderCallout("neutral", "The event is already cancelled. Another cancel can only shorten its ramp."),
       ]),
@@ -39,7 +40,7 @@ export function openCancelDialog(context, resource) {
         renderField(
           "Ramp (min)",
           { ...RAMP_INPUT, name: "ramp" },
-          "Blank: as fast as the limit permits. Over 7 is shortened to 7.",
+          "Blank: as fast as the return limits permit, which may be at once. Over 7 is shortened to 7.",
         ),
         renderField("Reason", { ...TEXT_INPUT, name: "reason" }, "Optional; for the audit log."),
       ),
@@ -74,7 +75,7 @@ export function openCancelAllDialog(context) {
     title,
     renderDetails: (isUnanswered) => [
       html.p(
-        "Every running and scheduled event is cancelled, and its devices return as fast as the fleet's limit permits.",
+        "Every running and scheduled event is cancelled, and its devices return as fast as the return limits permit.",
       ),
       renderTable(
         "Events to cancel",
@@ -92,6 +93,7 @@ export function openCancelAllDialog(context) {
         ],
         "No unfinished event is known.",
       ),
+      renderReboundWarning(monitor.unfinishedEvents.value ?? []),
       renderHeldRequests(context),
       context.submissions.listOutstanding().some(({ request }) => request.path === "v1/events") &&
         renderCallout("critical", "A request for a new event has no answer yet. It may start after this stop."),
@@ -106,6 +108,21 @@ export function openCancelAllDialog(context) {
     isStop: true,
     createRequest: (values) => ({ method: "POST", path: "v1/cancel-all", body: { immediate: readOverride(values) } }),
   });
+}
+
+/** @param {Api.EventSummary[]} events */
+function renderReboundWarning(events) {
+  const limits = events
+    .filter((event) => event.state !== "cancelled" && event.state !== "ended")
+    .flatMap(({ event_id: eventId, load_shape: shape }) =>
+      shape?.max_rebound_mw ? `${formatTarget(shape.max_rebound_mw)} of ${eventId}` : [],
+    );
+  return limits.length > 0
+    ? renderCallout(
+        "warning",
+        `A cancel ignores the rebound limit (${limits.join(", ")}) and those of feeders. Only an event that ends keeps them.`,
+      )
+    : html.p({ class: "muted" }, "A cancel ignores the rebound limits of feeders.");
 }
 
 /** @param {Context} context */

@@ -1,21 +1,12 @@
 /** @file Confirms and creates a previewed event. */
 
 import { html } from "../core/dom.js";
-import {
-  formatCount,
-  formatDuration,
-  formatEstimate,
-  formatNames,
-  formatQuantity,
-  formatScope,
-  formatTarget,
-} from "../core/format.js";
+import { formatNames, formatTarget } from "../core/format.js";
 import { createAddress } from "../core/navigation.js";
 import { isDispatching } from "../model/round-history.js";
-import { renderCallout, renderFigures, renderResource } from "../views/components.js";
-import { renderSteps } from "../views/event-steps.js";
+import { renderCallout, renderResource } from "../views/components.js";
 import { openChangeDialog } from "./dialog.js";
-import { renderEventTimes } from "./event-times.js";
+import { listRegions, renderApprovalWarning, renderPreviewSummary } from "./event-review.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
@@ -37,17 +28,23 @@ export function openCreateDialog(context, request, preview) {
       renderResource(preview, (value) => {
         const submission = context.submissions.findSubmission(intent);
         shownPreview = updatePreviewTimes(value, { ...request, ...submission?.request.body }, context.getNowMillis());
-        const scope = formatScope({ scope: request.scope ?? {}, left_out_regions: value.unreachable_regions });
         return [
-          html.p([request.name, scope].filter(Boolean).join(" · ")),
-          renderPreviewSummary(context, shownPreview, request),
+          request.name && html.p(request.name),
+          renderPreviewSummary(context, shownPreview),
+          value.has_feeder_window &&
+            renderCallout(
+              "warning",
+              "Feeder limits set the restore window at the dispatch, so the hard end may differ.",
+            ),
+          renderApprovalWarning(value.approval_total_mw),
           submission
             ? renderCallout("neutral", "This request has been sent. A retry creates no second event.")
-            : renderDuplicateWarning(context, request),
+            : renderDuplicateWarning(context, value.event),
         ];
       }),
     confirmLabel: `Dispatch ${formatTarget(shownPreview.target_mw)}`,
     subject: "New event",
+    timeZone: context.getEventTimeZone(shownPreview.event),
     intent,
     isPersistent: true,
     resource: preview,
@@ -65,74 +62,21 @@ export function openCreateDialog(context, request, preview) {
     },
     getWarnings: () => preview.value?.warnings ?? [],
     createRequest: () => {
-      // An absolute end and window, so that the event gets exactly the hard end that was shown.
+      // An absolute end and window, so that the event gets exactly the hard end that was shown. With a given window,
+      // all devices would return as slowly as those of a limited feeder.
       const { end, hard_end: hardEnd } = shownPreview;
       const windowSeconds = (Date.parse(hardEnd) - Date.parse(end)) / 1000;
       const body = {
         ...request,
         duration_s: undefined,
         end,
-        restore_window_s: windowSeconds,
+        restore_window_s: shownPreview.has_feeder_window ? undefined : windowSeconds,
         expected_regions: listRegions(shownPreview),
       };
       return { method: "POST", path: "v1/events", body };
     },
     onCommitted: ({ event }) => event && location.assign(createAddress("event", { event: event.event_id })),
   });
-}
-
-/**
- * Returns whether a cut-off region prevents the event.
- *
- * @param {Api.EventPreview} preview
- * @param {Pick<Api.EventRequest, "scope">} request
- */
-export function isRefused({ regions, unreachable_regions: unreachableRegions }, { scope }) {
-  return (
-    unreachableRegions.length > 0 &&
-    (regions.length === 0 || Boolean(scope?.regions ?? scope?.feeders ?? scope?.substations))
-  );
-}
-
-/** @param {Api.EventPreview} preview */
-function listRegions(preview) {
-  return preview.regions.map(({ region }) => region).sort();
-}
-
-/**
- * @param {Context} context
- * @param {Api.EventPreview} preview
- * @param {Api.EventRequest} request
- */
-export function renderPreviewSummary(context, preview, { scope, steps }) {
-  const regions = listRegions(preview);
-  const isQuoted = regions.length > 0;
-
-  const unreachableRegions = preview.unreachable_regions.join(", ");
-  return [
-    renderFigures([
-      ["Target", formatTarget(preview.target_mw)],
-      ["Capacity", `${formatQuantity(isQuoted ? preview.capacity_mw : undefined)} MW`, "for the whole event"],
-      [
-        "Homes",
-        formatEstimate(isQuoted ? preview.home_count : undefined, 3),
-        isQuoted && formatCount(preview.device_count, "device"),
-      ],
-      ["Duration", formatDuration(Date.parse(preview.end) - Date.parse(preview.start))],
-      ["Priority", String(preview.priority)],
-    ]),
-    renderEventTimes(context, isQuoted ? regions : preview.unreachable_regions, preview),
-    steps && renderSteps(steps, context.getTimeZone(regions[0] ?? "")),
-    preview.capacity_caveat && renderCallout("warning", preview.capacity_caveat),
-    isQuoted &&
-      preview.shortfall_mw > 0 &&
-      renderCallout("warning", `Capacity is ${formatQuantity(preview.shortfall_mw)} MW short of the target.`),
-    unreachableRegions &&
-      renderCallout(
-        "critical",
-        `Cut off, ${isRefused(preview, { scope }) ? "so the event cannot be created" : "and left out of the event"}: ${unreachableRegions}.`,
-      ),
-  ];
 }
 
 /**
@@ -176,15 +120,16 @@ function discardObsoleteSubmission({ submissions, monitor: { unfinishedEvents } 
  * Covers a request that was sent from another tab.
  *
  * @param {Context} context
- * @param {Api.EventRequest} request
+ * @param {Api.EventSummary} proposed
  */
-function renderDuplicateWarning({ monitor }, request) {
+function renderDuplicateWarning({ monitor }, proposed) {
+  // The first step of an event that starts at once has the time of its request.
+  /** @param {Api.EventSummary} event */
+  const serializeTerms = ({ scope, steps, target_mw: targetMw }) =>
+    JSON.stringify([scope, steps?.map((step, index) => [index > 0 && step.start, step.target_mw]) ?? targetMw]);
   const eventIds = (monitor.unfinishedEvents.value ?? [])
-    .filter((event) => isDispatching(event.state) && event.target_mw === (request.steps?.[0] ?? request).target_mw)
-    .filter((event) => JSON.stringify(event.scope) === JSON.stringify(request.scope))
-    .filter((event) =>
-      request.start ? Date.parse(event.start) === Date.parse(request.start) : event.state === "active",
-    )
+    .filter((event) => isDispatching(event.state) && serializeTerms(event) === serializeTerms(proposed))
+    .filter((event) => (proposed.state === "scheduled" ? event.start === proposed.start : event.state !== "scheduled"))
     .map((event) => event.event_id);
   const text = `${formatNames("event", eventIds)}: the same target and scope are already dispatched. This event adds to it.`;
   return eventIds.length > 0 && renderCallout("critical", text);

@@ -18,7 +18,9 @@ import { renderForm } from "../views/forms.js";
  * @property {string} submitLabel
  * @property {TimeZone} [timeZone] of the times in its fields and messages
  * @property {() => Child} renderFields
- * @property {(values: FormValues) => Promise<Change | undefined>} onSubmit returns the change to confirm, if any
+ * @property {(values: FormValues, showForm: () => void) => Promise<Change | undefined>} onSubmit returns the change to
+ *   confirm, if any. `showForm` opens the form again, with its input.
+ * @property {() => void} [onBack] called if the operator closes the form
  */
 
 /**
@@ -47,8 +49,10 @@ const CLOCK_RESOLUTION_MILLIS = 5;
  *
  * @param {Context} context
  * @param {Form} form
+ * @returns {HTMLDialogElement}
  */
-export function openFormDialog(context, { title, submitLabel, timeZone = context.timeZone, renderFields, onSubmit }) {
+export function openFormDialog(context, form) {
+  const { title, submitLabel, timeZone = context.timeZone, renderFields, onSubmit, onBack } = form;
   const dialog = document.createElement("dialog");
   let isSubmitting = false;
   let errorText = "";
@@ -62,9 +66,9 @@ export function openFormDialog(context, { title, submitLabel, timeZone = context
     errorText = "";
     context.renderConsole();
     try {
-      const change = await onSubmit(values);
+      const change = await onSubmit(values, showForm);
       const wasOpen = dialog.open;
-      dialog.close();
+      dialog.close("submitted");
       if (change && wasOpen) {
         openChangeDialog(context, { timeZone, ...change }, showForm);
       }
@@ -86,7 +90,9 @@ export function openFormDialog(context, { title, submitLabel, timeZone = context
         html.button({ class: "primary", "aria-disabled": isSubmitting && "true" }, submitLabel),
       ),
     ]);
+  dialog.addEventListener("close", () => dialog.returnValue !== "submitted" && onBack?.());
   showForm();
+  return dialog;
 }
 
 /**
@@ -237,6 +243,7 @@ function renderGuard(warnings) {
 function showDialog(context, dialog, title, renderContent, resource, getSubmission) {
   const entry = { renderDialog: () => patchChildren(dialog, renderContent()), resource, getSubmission };
   dialog.ariaLabel = title;
+  dialog.returnValue = "";
   dialog.onclose = () => {
     context.openDialogs.delete(entry);
     dialog.remove();

@@ -2,7 +2,7 @@
 
 import { html } from "../core/dom.js";
 import { formatDuration, formatNames } from "../core/format.js";
-import { CLOCK_TOLERANCE_MILLIS, getEarliestBeginMillis, getRampInStartMillis } from "../model/event-schedule.js";
+import { CLOCK_TOLERANCE_MILLIS, getRampInStartMillis } from "../model/event-schedule.js";
 import { renderCallout, renderTable } from "../views/components.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -12,7 +12,7 @@ import { renderCallout, renderTable } from "../views/components.js";
  *
  * @param {Context} context
  * @param {string[]} regions
- * @param {{ start: string, end: string, hard_end: string, ramp_in_s: number }} times
+ * @param {{ start: string, end: string, hard_end: string, ramp_in_s: number, earliest_command: string }} times
  * @param {{ start: string, end: string }} [presentTimes] those that an amendment replaces
  */
 export function renderEventTimes(context, regions, times, presentTimes = times) {
@@ -22,7 +22,7 @@ export function renderEventTimes(context, regions, times, presentTimes = times) 
   }));
   const nowMillis = context.getNowMillis();
   const isScheduled = Date.parse(times.start) > nowMillis + CLOCK_TOLERANCE_MILLIS;
-  const beginMillis = getEarliestBeginMillis(times);
+  const beginMillis = Date.parse(times.earliest_command);
   /** @type {(key: "start" | "end") => (zone: (typeof zones)[number]) => import("../core/dom.js").Child} */
   const renderTime =
     (key) =>
@@ -33,7 +33,7 @@ export function renderEventTimes(context, regions, times, presentTimes = times) 
   const table = renderTable("Times", zones, [
     ["Time zone", (zone) => zone.label],
     isScheduled && [
-      "Earliest curtailment",
+      "Earliest command",
       (zone) => html.strong(beginMillis > nowMillis ? zone.timeZone.formatDateTime(beginMillis) : "Now"),
     ],
     ["Start", renderTime("start")],

@@ -3,9 +3,12 @@
 /** @import { TimeZone } from "../core/time-zone.js" */
 
 const STEP_PATTERN = /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d{1,2})(:\d\d(?::\d\d)?)[\s,;]+(\d*\.?\d+)$/;
+const MIN_TARGET_MW = 0.001;
+const DAY_MILLIS = 86_400_000;
 
 /**
- * Parses one step per line. A time without a date is on that of the previous line, or of `reference`.
+ * Parses one step per line. A time without a date is on that of the previous line, or of `reference`. If that puts it
+ * 12 hours or more earlier, it is on the next day.
  *
  * @param {string} text
  * @param {TimeZone} timeZone
@@ -13,19 +16,34 @@ const STEP_PATTERN = /^(?:(\d{4}-\d\d-\d\d)[ T])?(\d{1,2})(:\d\d(?::\d\d)?)[\s,;
  * @returns {Api.TargetStep[]}
  */
 export function parseSteps(text, timeZone, reference) {
-  let date = timeZone.formatLocal(reference).slice(0, 10);
-  return text.split("\n").flatMap((line, index) => {
+  /** @type {Api.TargetStep[]} */
+  const steps = [];
+  text.split("\n").forEach((line, index) => {
     if (!line.trim()) {
-      return [];
+      return;
     }
+    const subject = `Line ${index + 1} of the steps`;
+    const previous = steps.at(-1)?.start;
+    const previousTime = timeZone.formatLocal(previous ?? reference);
     const [, lineDate, hours, minutes, megawatts] = STEP_PATTERN.exec(line.trim()) ?? [];
-    date = lineDate ?? date;
-    const localTime = `${date}T${hours?.padStart(2, "0")}${minutes}`;
-    if (!hours || Number.isNaN(Date.parse(`${localTime}Z`))) {
-      throw new RangeError(`Line ${index + 1} of the steps must have a time and MW, as in 2026-07-01 17:30, 250.5`);
+    const clock = `${hours?.padStart(2, "0")}${minutes}`;
+    const sameDayMillis = Date.parse(`${previousTime.slice(0, 10)}T${clock}Z`);
+    if (!hours || Number.isNaN(sameDayMillis)) {
+      throw new RangeError(`${subject} must have a time and MW, as in 2026-07-01 17:30, 250.5`);
     }
-    return [{ start: timeZone.parseLocal(localTime), target_mw: Number(megawatts) }];
+    const dayCount = Date.parse(`${previousTime}Z`) - sameDayMillis >= DAY_MILLIS / 2 ? 1 : 0;
+    const start = timeZone.parseLocal(
+      lineDate ? `${lineDate}T${clock}` : new Date(sameDayMillis + dayCount * DAY_MILLIS).toISOString().slice(0, 19),
+    );
+    if (previous && start <= previous) {
+      throw new RangeError(`${subject} must be later than the line before it. For another day, add the date.`);
+    }
+    if (Number(megawatts) > 0 && Number(megawatts) < MIN_TARGET_MW) {
+      throw new RangeError(`${subject} must have 0 MW, or at least ${MIN_TARGET_MW}.`);
+    }
+    steps.push({ start, target_mw: Number(megawatts) });
   });
+  return steps;
 }
 
 /** @typedef {Pick<Api.EventSummary, "steps" | "start" | "end" | "target_mw">} Schedule */
@@ -36,7 +54,7 @@ export function parseSteps(text, timeZone, reference) {
  * @param {Api.TargetStep[]} steps
  * @param {number} nowMillis
  */
-function listRemainingSteps(steps, nowMillis) {
+export function listRemainingSteps(steps, nowMillis) {
   return steps.slice(
     Math.max(
       0,
@@ -56,29 +74,11 @@ export function findTargetStep({ steps }, nowMillis) {
 }
 
 /**
- * Returns the remaining steps as the center will store them after `request`. A constant target is one step.
+ * Returns the highest target that has not ended.
  *
  * @param {Schedule} event
- * @param {Api.AmendRequest} request
  * @param {number} nowMillis
- * @returns {Api.TargetStep[]}
  */
-export function listAmendedSteps(event, request, nowMillis) {
-  const present = event.steps ?? [{ start: event.start, target_mw: event.target_mw }];
-  const targetStep = event.steps ? findTargetStep(event, nowMillis) : present[0];
-  const offsetMillis = Date.parse(request.start ?? event.start) - Date.parse(event.start);
-  const newSteps = request.steps ?? [];
-  const replacedMillis = newSteps[0] ? Date.parse(newSteps[0].start) : Number.POSITIVE_INFINITY;
-  const kept = present
-    .map((step) => ({
-      start: new Date(Date.parse(step.start) + offsetMillis).toISOString(),
-      target_mw: step === targetStep ? (request.target_mw ?? step.target_mw) : step.target_mw,
-    }))
-    .filter((step) => Date.parse(step.start) < replacedMillis);
-  const gap = newSteps.length > 0 && Date.parse(event.end) < replacedMillis ? [{ start: event.end, target_mw: 0 }] : [];
-  const endMillis = Date.parse(request.end ?? event.end);
-  return listRemainingSteps(
-    [...kept, ...gap, ...newSteps].filter((step) => Date.parse(step.start) < endMillis),
-    nowMillis,
-  );
+export function findPeakMw({ steps, target_mw: targetMw }, nowMillis) {
+  return steps ? Math.max(0, ...listRemainingSteps(steps, nowMillis).map((step) => step.target_mw)) : targetMw;
 }

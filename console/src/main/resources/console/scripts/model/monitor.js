@@ -10,8 +10,8 @@ import { isDispatching, RoundHistory } from "./round-history.js";
 
 /** An event stays on the overview this long after it finishes, so that the operator sees its devices return. */
 const FINISHED_EVENT_DELAY_MILLIS = 180_000;
-/** A scheduled event may curtail devices up to this long before its start. */
-const MAX_RAMP_IN_MILLIS = 7_200_000;
+/** A scheduled event is on the overview from this long before its earliest command. */
+const WATCH_LEAD_MILLIS = 6_600_000;
 
 export class Monitor {
   #api;
@@ -68,6 +68,11 @@ export class Monitor {
     return [...this.#events.values()]
       .map(({ resource }) => resource)
       .sort((first, second) => getRank(first) - getRank(second));
+  }
+
+  /** Returns the status of a live event, and nothing for any other. @param {string} eventId */
+  findStatus(eventId) {
+    return this.#events.get(eventId)?.resource.value?.status;
   }
 
   /**
@@ -132,7 +137,7 @@ export class Monitor {
     /** @type {Api.EventSummaryPage} */
     const page = await this.#api.readJson("v1/events?unfinished_only=true&limit=1000");
     const mayHaveDevices = page.items.filter(
-      (event) => Date.parse(event.start) <= this.#getNowMillis() + MAX_RAMP_IN_MILLIS,
+      (event) => Date.parse(event.earliest_command) <= this.#getNowMillis() + WATCH_LEAD_MILLIS,
     );
     this.#watchEvents(mayHaveDevices.map((event) => event.event_id));
     return page.items;

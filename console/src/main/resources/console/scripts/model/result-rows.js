@@ -6,7 +6,7 @@ import {
   computeDifferenceWh,
   computeRampDifferenceWh,
   fetchPageChanges,
-  getVersionPath,
+  fetchRegionalPage,
   listChangedPages,
   listPages,
 } from "./row-changes.js";
@@ -105,7 +105,7 @@ export function fetchRowsAsCsv(context, event, version, reportProgress) {
       region: manifest.region,
     };
     /** @type {Api.ResultResponsesRows} */
-    const { rows } = await context.api.readJson(`${getVersionPath(manifest)}/pages/${index}/rows`);
+    const { rows } = await fetchRegionalPage(context.api, manifest, `${index}/rows`);
     return rows.map((row) => {
       // Regions may differ in their format version, and every line needs the same columns.
       /** @type {Record<string, string | number | undefined>} */
@@ -153,9 +153,7 @@ async function fetchPagesAsCsv(context, pages, reportProgress, fetchRecords) {
   const parts = [];
   for (const [readPageCount, page] of pages.entries()) {
     reportProgress(formatPercent(readPageCount, pages.length));
-    const records = await fetchRecords(page).catch((error) => {
-      throw new Error(`No rows from ${page.manifest.region}. ${error.message}`);
-    });
+    const records = await fetchRecords(page);
     if (records[0]) {
       const header = parts.length === 0 ? formatCsvLine(Object.keys(records[0])) : "";
       // A blob per page keeps the text of millions of rows out of the script's heap.

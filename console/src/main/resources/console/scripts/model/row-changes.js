@@ -64,8 +64,25 @@ export function listChangedPages(base, version) {
  */
 export async function fetchPageChanges(api, { manifest, index, baseVersion }) {
   /** @type {Api.ResultResponsesChanges} */
-  const page = await api.readJson(`${getVersionPath(manifest)}/pages/${index}/changes?base_version=${baseVersion}`);
+  const page = await fetchRegionalPage(api, manifest, `${index}/changes?base_version=${baseVersion}`);
   return page.changes.map((change) => ({ ...change, region: manifest.region }));
+}
+
+/**
+ * Names the region in any error, because the center's message does not.
+ *
+ * @template T
+ * @param {ApiClient} api
+ * @param {Api.RegionalManifest} manifest
+ * @param {string} pagePath
+ * @returns {Promise<T>}
+ */
+export async function fetchRegionalPage(api, manifest, pagePath) {
+  try {
+    return await api.readJson(`${getVersionPath(manifest)}/pages/${pagePath}`);
+  } catch (error) {
+    throw new Error(`No rows from ${manifest.region}. ${/** @type {Error} */ (error).message}`);
+  }
 }
 
 /**

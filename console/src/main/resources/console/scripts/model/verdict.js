@@ -8,7 +8,7 @@ import {
   formatQuantity,
   sumValues,
 } from "../core/format.js";
-import { CLOCK_TOLERANCE_MILLIS, getEarliestBeginMillis, getRampInStartMillis } from "./event-schedule.js";
+import { CLOCK_TOLERANCE_MILLIS, getRampInStartMillis } from "./event-schedule.js";
 import { sumMarginsMw } from "./margin.js";
 import { getRoundTimeoutMillis, isDispatching } from "./round-history.js";
 
@@ -27,22 +27,27 @@ const RAMP_UP_MILLIS = 60_000;
 /**
  * Names an event's state. A cancelled event is not "Cancelled" while it may still curtail devices.
  *
- * @param {Pick<Api.EventSummary, "state" | "start" | "ramp_in_s" | "hard_end">} event
+ * @param {Api.EventSummary} event
  * @param {boolean} isPending whether a region follows an older revision than the one that `event` describes
  * @param {number} nowMillis
+ * @param {number} assignedCount the devices that it is known to command
  * @returns {{ tone: Tone, headline: string }}
  */
-export function describeState(event, isPending, nowMillis) {
+export function describeState(event, isPending, nowMillis, assignedCount) {
   const { state, hard_end: hardEnd } = event;
   if (state === "scheduled" && event.ramp_in_s > 0 && getRampInStartMillis(event) <= nowMillis) {
     return { tone: "warning", headline: "Ramp-in" };
+  }
+  if (state === "scheduled" && assignedCount > 0) {
+    const isPrecooling = event.load_shape?.precool_s && (event.scope.device_types?.includes("thermostat") ?? true);
+    return { tone: "warning", headline: isPrecooling ? "Pre-cooling" : "Ramping up" };
   }
   // The hard end covers the revision that each region follows, so nothing that is pending after it concerns a device.
   const isOver = state === "ended" && Date.parse(hardEnd) <= nowMillis;
   if (!isDispatching(state) && isPending && !isOver) {
     return { tone: "critical", headline: state === "cancelled" ? "Cancel pending" : "End pending" };
   }
-  const mayHaveBegun = getEarliestBeginMillis(event) <= nowMillis;
+  const mayHaveBegun = Date.parse(event.earliest_command) <= nowMillis;
   return state === "cancelled" && mayHaveBegun && Date.parse(hardEnd) - nowMillis > CLOCK_TOLERANCE_MILLIS
     ? { tone: "warning", headline: "Cancel ramp" }
     : { tone: "neutral", headline: formatConstant(state) };
@@ -62,10 +67,10 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
   if (isStale) {
     return { tone: "critical", headline: "No current data", detail: "The figures are the last ones received." };
   }
-  const state = describeState(event, status.pending_regions.length > 0, nowMillis);
+  const state = describeState(event, status.pending_regions.length > 0, nowMillis, status.assigned_count);
   if (state.tone === "critical") {
     const regions = status.pending_regions.join(", ");
-    const beginDelayMillis = getEarliestBeginMillis(event) - nowMillis;
+    const beginDelayMillis = Date.parse(event.earliest_command) - nowMillis;
     const detail =
       beginDelayMillis > 0
         ? `Unless the cancel reaches ${regions} within ${formatDuration(beginDelayMillis)}, devices there may be curtailed.`
@@ -83,7 +88,7 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
     case "scheduled":
       return {
         tone: mayHaveDevices ? "warning" : "neutral",
-        headline: status.assigned_count > 0 ? "Ramping up" : "Scheduled",
+        headline: status.assigned_count > 0 ? state.headline : "Scheduled",
         detail: `Starts in ${formatDuration(Date.parse(event.start) - nowMillis)}.`,
       };
     case "paused":
@@ -166,8 +171,14 @@ function compareWithTarget(status, nowMillis) {
   const errorMw = (status.measured_mw ?? 0) - targetMw;
   const difference = `${formatQuantity(Math.abs(errorMw), targetMw)} MW`;
   const toleranceMw = TOLERANCE_FRACTION * targetMw;
+  // The measurement includes a stopped region's devices until they have returned.
+  const closedMw = computeClosedMw(status);
+  if (closedMw > toleranceMw && -errorMw <= toleranceMw) {
+    const tone = closedMw > LARGE_FRACTION * targetMw ? "critical" : "warning";
+    return { tone, headline: "Share lost", detail: explainShortfall(status).join(" ") };
+  }
   // A reported shortfall confirms a deficit, however wide the interval of the measurement is.
-  const isDeficitConfirmed = Math.min(-errorMw, status.shortfall_mw) > toleranceMw;
+  const isDeficitConfirmed = Math.min(-errorMw, Math.max(status.shortfall_mw, closedMw)) > toleranceMw;
   if (!isDeficitConfirmed && Math.abs(errorMw) <= Math.max(marginMw, toleranceMw)) {
     return marginMw > LARGE_FRACTION * targetMw
       ? { tone: "warning", headline: "Uncertain", detail: "The 95% interval is wider than ±10% of the target." }
@@ -179,14 +190,14 @@ function compareWithTarget(status, nowMillis) {
   }
   const settlingMw = sumValues(status.regions, (region) => region.settling_mw);
   const willConverge = Math.abs(errorMw + settlingMw) <= Math.min(Math.abs(errorMw) / 2, LARGE_FRACTION * targetMw);
-  if (willConverge && !status.alarms.includes("off_target")) {
+  if (willConverge && closedMw <= toleranceMw && !status.alarms.includes("off_target")) {
     const detail = `${difference} ${errorMw > 0 ? "more" : "less"} than the target. Commands already sent are expected to correct that.`;
     return { tone: "warning", headline: "Settling", detail };
   }
   if (errorMw > 0) {
     return { tone: "warning", headline: "Above target", detail: `${difference} more than the target.` };
   }
-  if (status.shortfall_mw === 0 && nowMillis - Date.parse(status.event.start) < RAMP_UP_MILLIS) {
+  if (status.shortfall_mw + closedMw === 0 && nowMillis - Date.parse(status.event.start) < RAMP_UP_MILLIS) {
     return { tone: "warning", headline: "Ramping up", detail: `${difference} less than the target.` };
   }
   return {
@@ -206,15 +217,25 @@ export function listClosedRegions({ event, regions }) {
   return [...new Set([...event.locally_cancelled_regions, ...stoppedRegions])].sort();
 }
 
+/**
+ * An amend does not scale a closed share, so the part of the target that no region has is the remainder.
+ *
+ * @param {Api.EventStatus} status
+ */
+function computeClosedMw(status) {
+  const closed = listClosedRegions(status);
+  const { shares_mw: shares, target_mw: targetMw } = status.event;
+  const openMw = sumValues(Object.entries(shares), ([name, shareMw]) => (closed.includes(name) ? 0 : shareMw));
+  return closed.length > 0 ? targetMw - openMw : 0;
+}
+
 /** @param {Api.EventStatus} status */
 function explainShortfall(status) {
   const { event, regions, shortfall_mw: shortfallMw } = status;
   const closed = listClosedRegions(status);
   const ended = closed.filter((name) => regions.some(({ region, state }) => region === name && state !== "cancelled"));
   const cancelled = closed.filter((name) => !ended.includes(name));
-  // An amend does not scale a closed share, so the part of the target that no region has is the remainder.
-  const openMw = sumValues(Object.entries(event.shares_mw), ([name, shareMw]) => (closed.includes(name) ? 0 : shareMw));
-  const closedMw = closed.length > 0 ? event.target_mw - openMw : 0;
+  const closedMw = computeClosedMw(status);
   const causes = [
     cancelled.length > 0 && `was cancelled locally in ${cancelled.join(", ")}`,
     ended.length > 0 && `had ended in ${ended.join(", ")} before the extension arrived`,

@@ -61,6 +61,9 @@ function renderDevice(context, device) {
     : `Unknown: region ${region} is cut off, or does not have the device.`;
   const canExempt = context.hasPermission("add_exemptions") && device.enrollment !== "removed";
   return [
+    live?.is_disqualified &&
+      renderCallout("warning", "Its meter is disqualified, so no new event selects this device."),
+    live?.exclusion && renderCallout("warning", `No event selects this device: ${live.exclusion}`),
     html.div(
       { class: "columns" },
       renderPanel(

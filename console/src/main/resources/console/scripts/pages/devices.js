@@ -55,19 +55,20 @@ export function createDevicesPage(context, parameters) {
  * @param {Context} context
  * @param {string} id
  */
-async function findExactMatches({ api }, id) {
-  const pageNames = [];
-  for (const pageName of ["home", "device"]) {
-    try {
-      await api.readJson(encodePath`v1/${pageName}s/${id}`);
-      pageNames.push(pageName);
-    } catch (error) {
-      if (!(error instanceof ApiError && error.hasType("not-found"))) {
-        throw error;
-      }
-    }
-  }
-  return pageNames;
+async function findExactMatches(context, id) {
+  /** @param {string} path */
+  const fetchIsFound = (path) =>
+    context.api.readJson(path).then(
+      () => true,
+      (error) => (error instanceof ApiError && error.hasType("not-found") ? false : Promise.reject(error)),
+    );
+  // A home without devices may have earnings.
+  const isHome =
+    (await fetchIsFound(encodePath`v1/homes/${id}`)) ||
+    (context.isCenter &&
+      context.hasPermission("read_earnings") &&
+      (await fetchIsFound(encodePath`v1/homes/${id}/earnings`)));
+  return [...(isHome ? ["home"] : []), ...((await fetchIsFound(encodePath`v1/devices/${id}`)) ? ["device"] : [])];
 }
 
 /** @param {Api.DeviceDetails[]} devices */

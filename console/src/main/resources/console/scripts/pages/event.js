@@ -6,6 +6,7 @@ import { formatDuration, formatNumber, formatQuantity } from "../core/format.js"
 import {
   renderBadge,
   renderButton,
+  renderCallout,
   renderPageHeader,
   renderPanel,
   renderResource,
@@ -41,6 +42,8 @@ export function createEventPage(context, parameters) {
     showsChangesOnly = !showsChangesOnly;
     context.renderConsole();
   };
+  const isHeld = () =>
+    context.approvals?.value?.items.some((approval) => approval.event_id === eventId && !approval.override_reason);
   return {
     title: `Event ${eventId}`,
     resources: [resource],
@@ -48,21 +51,23 @@ export function createEventPage(context, parameters) {
       const event = resource.value?.status.event;
       return [
         renderPageHeader(`Event ${eventId}`, event && `Revision ${event.revision} · Priority ${event.priority}`),
-        renderResource(resource, (liveEvent) => [
-          renderEventPanel(context, resource),
-          renderOutlook(context, liveEvent.status),
-          renderPanel("Regions", renderRegions(context, liveEvent.status)),
-          liveEvent.status.event.steps &&
-            renderPanel(
-              "Steps",
-              renderSteps(liveEvent.status.event.steps, context.getEventTimeZone(liveEvent.status.event)),
-            ),
-          renderPanel(
-            showsChangesOnly ? "Rounds that changed devices, newest first" : "Rounds, newest first",
-            renderRounds(context, liveEvent, showsChangesOnly, roundCount, showMoreRounds),
-            renderButton(showsChangesOnly ? "Show all rounds" : "Show changes only", toggleRoundFilter, "small"),
-          ),
-        ]),
+        !event && isHeld()
+          ? renderCallout("warning", "This event awaits a second person's approval. Nothing is in effect yet.")
+          : renderResource(resource, (liveEvent) => [
+              renderEventPanel(context, resource),
+              renderOutlook(context, liveEvent.status),
+              renderPanel("Regions", renderRegions(context, liveEvent.status)),
+              liveEvent.status.event.steps &&
+                renderPanel(
+                  liveEvent.status.event.state === "cancelled" ? "Steps, as planned before the cancel" : "Steps",
+                  renderSteps(liveEvent.status.event.steps, context.getEventTimeZone(liveEvent.status.event)),
+                ),
+              renderPanel(
+                showsChangesOnly ? "Rounds that changed devices, newest first" : "Rounds, newest first",
+                renderRounds(context, liveEvent, showsChangesOnly, roundCount, showMoreRounds),
+                renderButton(showsChangesOnly ? "Show all rounds" : "Show changes only", toggleRoundFilter, "small"),
+              ),
+            ]),
       ];
     },
   };
@@ -94,7 +99,7 @@ function renderOutlook(context, { event, plan, regions, load_return: loadReturn 
           ? event.load_shape?.max_rebound_mw
           : undefined,
       ),
-      renderLoadReturn(loadReturn, event.load_shape),
+      renderLoadReturn(loadReturn, event.load_shape, true),
     ])
   );
 }
@@ -209,5 +214,5 @@ function changesDevices(round) {
  */
 function renderRegionState(context, event, { state, assigned_count: assignedCount }) {
   const hardEnd = assignedCount > 0 ? event.hard_end : new Date(context.getNowMillis()).toISOString();
-  return renderEventState(context, { ...event, state, hard_end: hardEnd }, []);
+  return renderEventState(context, { ...event, state, hard_end: hardEnd }, [], assignedCount);
 }

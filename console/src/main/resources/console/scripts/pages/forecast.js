@@ -1,7 +1,8 @@
 /** @file The capacity of an event from each of the next 48 hours. */
 
 import { html } from "../core/dom.js";
-import { formatConstant, formatNumber, formatQuantity } from "../core/format.js";
+import { formatConstant, formatDuration, formatNumber, formatQuantity } from "../core/format.js";
+import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { Chart, renderLegend } from "../views/chart.js";
 import {
   renderCallout,
@@ -54,9 +55,15 @@ export function createForecastPage(context, parameters) {
         ];
       }),
     );
+  const retryForecast = () => {
+    const hasRecoveredRegion = context.monitor.health.value?.regions.some(
+      (health) => health.state === "ready" && resource.value?.unreachable_regions.includes(health.region),
+    );
+    return (resource.error || hasRecoveredRegion) && resource.refreshAfter(SLOW_INTERVAL_MILLIS);
+  };
   return {
     title: "Forecast",
-    resources: [resource],
+    resources: [resource, { refreshValue: retryForecast }],
     renderPage: () => [
       renderPageHeader("Forecast", "The highest target that an event from each hour could hold to its end."),
       renderPanel(
@@ -90,7 +97,10 @@ export function createForecastPage(context, parameters) {
       ),
       renderResource(resource, (forecast) => [
         renderCaveats(forecast),
-        renderPanel("Capacity", [renderChart(forecast.hours, timeZone), renderHours(forecast.hours, timeZone)]),
+        renderPanel(
+          ["Capacity", html.small(`computed ${formatDuration(resource.getAgeMillis())} ago`)],
+          [renderChart(forecast.hours, timeZone), renderHours(forecast.hours, timeZone)],
+        ),
       ]),
     ],
   };

@@ -3,7 +3,8 @@
 import { ApiError, encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatConstant } from "../core/format.js";
-import { LIVE_INTERVAL_MILLIS } from "../core/resource.js";
+import { createAddress } from "../core/navigation.js";
+import { LIVE_INTERVAL_MILLIS, SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { openExemptionDialog } from "../dialogs/exemption.js";
 import {
   renderButton,
@@ -33,7 +34,10 @@ export function createHomePage(context, parameters) {
   /** @type {Resource<Api.HomeEarnings> | undefined} */
   const earnings =
     context.isCenter && context.hasPermission("read_earnings")
-      ? context.createResource(() => context.api.readJson(encodePath`v1/homes/${homeId}/earnings`))
+      ? context.createResource(
+          () => context.api.readJson(encodePath`v1/homes/${homeId}/earnings`),
+          SLOW_INTERVAL_MILLIS,
+        )
       : undefined;
   const title = `Home ${homeId}`;
   return {
@@ -42,7 +46,7 @@ export function createHomePage(context, parameters) {
     renderPage: () => [
       renderPageHeader(title, undefined, renderDeviceSearch()),
       home.error instanceof ApiError && home.error.hasType("not-found")
-        ? renderCallout("critical", `No enrolled device has the home ID ${homeId}. Its devices may have been removed.`)
+        ? [renderAbsence(context, homeId), earnings?.value && renderEarnings(context, earnings, [])]
         : renderResource(home, ({ devices, exemptions }) =>
             html.div({ class: "stack stacked-rows" }, [
               renderPanel(
@@ -68,12 +72,29 @@ export function createHomePage(context, parameters) {
                   "Exemptions and opt-outs",
                   renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
                 ),
-              earnings && renderEarnings(context, earnings, devices[0]?.region ?? ""),
+              earnings && renderEarnings(context, earnings, devices),
               renderPanel("Commands, newest first", renderHistory(context, devices)),
             ]),
           ),
     ],
   };
+}
+
+/**
+ * @param {Context} context
+ * @param {string} homeId
+ */
+function renderAbsence({ isCenter, session }, homeId) {
+  return renderCallout(
+    "critical",
+    isCenter
+      ? `No enrolled device has the home ID ${homeId}. Its devices may have been removed.`
+      : [
+          `No device of ${session.site} has the home ID ${homeId}. For a home of another region, open `,
+          html.a({ href: `${session.center_urls[0]}/${createAddress("home", { home: homeId })}` }, "the center's page"),
+          ".",
+        ],
+  );
 }
 
 /**
@@ -90,6 +111,7 @@ function renderHistory(context, devices) {
     missingRegions.size > 0 &&
       renderCallout("warning", `The commands of ${[...missingRegions].join(", ")} are missing.`),
     renderTable("Commands", commands, [
+      ["Issued", ({ device, time }) => context.getTimeZone(device.region).formatDateTime(time)],
       ["Takes effect", ({ device, start }) => context.getTimeZone(device.region).formatDateTime(start)],
       ["Device", ({ device }) => device.device_id],
       ["Command", (command) => (command.is_curtailment ? "Curtail" : "Release")],

@@ -1,9 +1,10 @@
 /** @file The form for a new event, beside its preview. */
 
 import { localizeMessage } from "../core/api-messages.js";
-import { html } from "../core/dom.js";
+import { html, scrollBelowHeader } from "../core/dom.js";
 import { formatConstant, formatDuration, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
-import { isRefused, openCreateDialog, renderPreviewSummary, updatePreviewTimes } from "../dialogs/create-event.js";
+import { openCreateDialog, updatePreviewTimes } from "../dialogs/create-event.js";
+import { createEventPreview, isRefused, renderApprovalWarning, renderPreviewSummary } from "../dialogs/event-review.js";
 import { EventCatalog } from "../model/event-catalog.js";
 import { checkStart } from "../model/event-schedule.js";
 import { parseSteps } from "../model/event-steps.js";
@@ -33,9 +34,6 @@ import { renderPlanChart } from "../views/plan-chart.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
-
-/** A preview costs each region a pass over its devices, so it is repeated only while its confirmation is open. */
-const PREVIEW_INTERVAL_MILLIS = 30_000;
 
 /** @type {Api.DeviceDetails["device_type"][]} */
 const DEVICE_TYPES = ["thermostat", "water_heater", "battery", "ev_charger"];
@@ -69,20 +67,23 @@ export function createNewEventPage(context) {
     discardPreview();
     // An answer that arrives after a later edit goes to an object that is no longer shown.
     const attempt = state;
+    const showPanel = () => {
+      context.renderConsole();
+      if (attempt === state && context.page === page) {
+        scrollBelowHeader(document.querySelector(".preview"));
+      }
+    };
     try {
       attempt.request = createRequest(context, values);
-      context.renderConsole();
+      showPanel();
       checkStart(attempt.request.start, context.getNowMillis());
       await checkEventId(context, attempt.request.event_id);
-      attempt.preview = context.createResource(
-        () => context.api.readJson("v1/event-previews", attempt.request),
-        PREVIEW_INTERVAL_MILLIS,
-      );
+      attempt.preview = createEventPreview(context, attempt.request);
       await attempt.preview.fetchCurrentValue();
     } catch (error) {
       attempt.error = /** @type {Error} */ (error);
     }
-    context.renderConsole();
+    showPanel();
   };
 
   const renderPreviewPanel = () => {
@@ -92,10 +93,10 @@ export function createNewEventPage(context) {
         ["Preview", html.small({ "aria-live": "off" }, `quoted ${formatDuration(preview.getAgeMillis())} ago`)],
         html.div(
           { "aria-live": "off" },
-          renderPreview(context, updatePreviewTimes(preview.value, request, context.getNowMillis()), request),
+          renderPreview(context, updatePreviewTimes(preview.value, request, context.getNowMillis())),
         ),
         context.hasPermission("dispatch_events") &&
-          !isRefused(preview.value, request) &&
+          !isRefused(preview.value) &&
           renderButton("Create event…", () => openCreateDialog(context, request, preview), "primary"),
       );
     }
@@ -108,7 +109,8 @@ export function createNewEventPage(context) {
     );
   };
 
-  return {
+  /** @type {Page} */
+  const page = {
     title: "New event",
     renderPage: () => [
       renderPageHeader("New event"),
@@ -118,10 +120,11 @@ export function createNewEventPage(context) {
           { oninput: saveDraft },
           renderPanel("Request", renderForm("field-grid panel-body", loadPreview, renderFields(context, draft))),
         ),
-        html.div({ "aria-live": "polite" }, renderPreviewPanel()),
+        html.div({ class: "preview", "aria-live": "polite" }, renderPreviewPanel()),
       ),
     ],
   };
+  return page;
 }
 
 /**
@@ -232,6 +235,7 @@ function createRequest(context, values) {
     target_mw: values.getNumber("target") ?? 0,
   };
   const laterSteps = parseSteps(values.getText("steps") ?? "", timeZone, firstStep.start);
+  checkCombinations(values, firstStep.start, laterSteps);
   return {
     event_id: values.getText("event"),
     name: values.getText("name"),
@@ -256,18 +260,49 @@ function createRequest(context, values) {
 }
 
 /**
+ * Checks what no control can check alone.
+ *
+ * @param {FormValues} values
+ * @param {string} start
+ * @param {Api.TargetStep[]} laterSteps
+ */
+function checkCombinations(values, start, laterSteps) {
+  for (const [name, label] of Object.entries({ ramp: "A Ramp-in", precool: "Pre-cooling" })) {
+    if (values.getNumber(name) && !values.getText("start")) {
+      throw new Error(`${label} comes before the start, so enter a Start.`);
+    }
+  }
+  if (values.getText("offset") && values.getText("cycling")) {
+    throw new Error("Enter a Setpoint offset or Cycling, and not both.");
+  }
+  const end = new Date(Date.parse(start) + (values.getSeconds("duration") ?? 0) * 1000).toISOString();
+  for (const step of laterSteps) {
+    if (step.start <= start) {
+      throw new Error(`The step at ${step.start} must be after the start (${start}). For another day, add the date.`);
+    }
+    if (step.start >= end) {
+      throw new Error(
+        `The step at ${step.start} must be before the end (${end}). Remove it, or enter a longer Duration.`,
+      );
+    }
+  }
+}
+
+/**
  * @param {Context} context
  * @param {Api.EventPreview} preview
- * @param {Api.EventRequest} request
  */
-function renderPreview(context, preview, request) {
+function renderPreview(context, preview) {
   const scale = preview.capacity_mw;
+  const shape = preview.event.load_shape;
+  const timeZone = context.getEventTimeZone(preview.event);
   return [
-    renderPreviewSummary(context, preview, request),
+    renderPreviewSummary(context, preview),
     preview.regions.length > 0 &&
-      preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
-    preview.plan && renderPlanChart(preview.plan, context.timeZone, request.max_rebound_mw),
-    renderLoadReturn(preview.load_return, request),
+      preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, timeZone))),
+    renderApprovalWarning(preview.approval_total_mw),
+    preview.plan && renderPlanChart(preview.plan, timeZone, shape?.max_rebound_mw),
+    renderLoadReturn(preview.load_return, shape),
     preview.regions.length > 0 &&
       renderTable("Shares", preview.regions, [
         ["Region", (quote) => html.strong(quote.region)],

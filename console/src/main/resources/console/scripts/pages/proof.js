@@ -40,9 +40,14 @@ export function createProofPage(context, parameters) {
     resources: [resource],
     renderPage: () => {
       const version = resource.value?.event.manifest.version;
+      const home = findMeteredHome(resource.value?.rows[0]);
+      const deviceLink = renderLink(deviceId, "device", { device: deviceId });
       return [
         renderPageHeader(
-          ["Proof of ", renderLink(deviceId, "device", { device: deviceId })],
+          [
+            "Proof of ",
+            home ? ["home ", renderLink(home, "home", { home }), ", with device ", deviceLink] : deviceLink,
+          ],
           version !== undefined &&
             renderLink(`Event ${eventId}, version ${version}`, "result", { event: eventId, version }),
         ),
@@ -115,6 +120,11 @@ async function fetchProof({ api, monitor }, eventId, deviceId, versionNumber) {
   return { event, versions, rows, failedRegions };
 }
 
+/** Returns the home's ID if the row is that of a whole home. @param {CheckedProof | undefined} checked */
+function findMeteredHome(checked) {
+  return checked?.manifest.parameters.source === "premises" ? checked.proof.row.participant.home_id : undefined;
+}
+
 /** @param {DeviceProofs} proofs */
 function renderRegions({ rows, failedRegions }) {
   const totalWh = rows.reduce((sum, { proof }) => sum + proof.row.shed_wh, 0);
@@ -134,10 +144,16 @@ function renderRegions({ rows, failedRegions }) {
 }
 
 /** @param {CheckedProof} checked */
-function renderRow({ proof: { row }, manifest }) {
+function renderRow(checked) {
+  const {
+    proof: { row },
+    manifest,
+  } = checked;
   const { participant } = row;
+  const home = findMeteredHome(checked);
   return renderPanel("Row", [
     renderProperties([
+      ["Meter", home ? `The revenue meter of home ${home}. All its devices share this one row.` : "The device's own"],
       ["Shed", html.strong(`${formatNumber(row.shed_wh)} Wh`)],
       ["Metered", `${formatNumber(row.metered_wh)} Wh`],
       [
@@ -159,7 +175,7 @@ function renderRow({ proof: { row }, manifest }) {
         participant.commands !== "" && participant.commands.split(" ").map((text) => html.p(html.code(text))),
       ],
     ]),
-    renderNote("Only totals are precise. One device's shed is a reproducible estimate."),
+    renderNote(`Only totals are precise. One ${home ? "home" : "device"}'s shed is a reproducible estimate.`),
   ]);
 }
 

@@ -4,11 +4,13 @@ import { localizeMessage } from "../core/api-messages.js";
 import { findRenewalFailure } from "../core/credentials.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatDuration, formatNames, formatTarget } from "../core/format.js";
-import { isOwnRequest, openApproveDialog, openRejectDialog } from "../dialogs/approval.js";
+import { hasRequestEnded, isOwnRequest, openApproveDialog, openRejectDialog } from "../dialogs/approval.js";
 import { renderButton } from "./components.js";
 
 /** @import { Context, Tone } from "../core/context.js" */
 /** @import { Child } from "../core/dom.js" */
+
+const MAX_EXPANDED_APPROVAL_COUNT = 2;
 
 /** @param {Context} context */
 export function renderAlerts(context) {
@@ -17,8 +19,35 @@ export function renderAlerts(context) {
     context.monitor.isStale() && renderStaleAlert(context),
     renderSignInAlert(),
     regions.map((region) => renderRegionAlert(context, region)),
-    context.approvals?.value?.items.map((approval) => renderApprovalAlert(context, approval)),
+    renderApprovalAlerts(context),
   ]);
+}
+
+/**
+ * Several alerts collapse to one line, so that they never cover the page.
+ *
+ * @param {Context} context
+ */
+function renderApprovalAlerts(context) {
+  const approvals = context.approvals?.value?.items ?? [];
+  const alerts = approvals
+    .toSorted((first, second) => Number(Boolean(first.override_reason)) - Number(Boolean(second.override_reason)))
+    .map((approval) => renderApprovalAlert(context, approval));
+  if (approvals.length <= MAX_EXPANDED_APPROVAL_COUNT) {
+    return html.div(alerts);
+  }
+  const overrideCount = approvals.filter((approval) => approval.override_reason).length;
+  const counts = [
+    approvals.length > overrideCount && `${formatCount(approvals.length - overrideCount, "request")} for approval`,
+    overrideCount > 0 && formatCount(overrideCount, "emergency override"),
+  ];
+  return html.details(
+    html.summary(
+      { class: `alert ${overrideCount > 0 ? "critical" : "warning"}` },
+      html.strong({ role: "alert" }, counts.filter(Boolean).join(" · ")),
+    ),
+    html.div({ class: "alert-list", tabindex: 0 }, alerts),
+  );
 }
 
 /** Renders a warning if the sign-in cannot be renewed. */
@@ -41,17 +70,20 @@ export function renderSignInAlert() {
  */
 function renderApprovalAlert(context, approval) {
   const subject = `${approval.creation ? "New event" : "Amend of"} ${approval.event_id}`;
-  const detail = `Requested by ${approval.requested_by}. All events together: ${formatTarget(approval.total_mw)}.`;
-  if (approval.override_reason) {
+  const total = formatTarget(approval.total_mw);
+  if (approval.overridden_at) {
+    const time = context.timeZone.formatTime(approval.overridden_at, context.getNowMillis());
     return renderAlert(
       "critical",
       `${subject}: emergency override of ${approval.approval_id}`,
-      `${detail} Reason: ${approval.override_reason}`,
+      `At ${time}, by request of ${approval.requested_by}, when all events totalled ${total}. Reason: ${approval.override_reason}`,
     );
   }
+  const hasEnded = hasRequestEnded(context, approval);
+  const detail = `Requested by ${approval.requested_by}. ${hasEnded ? "Its end has passed, so it can only be rejected." : `All events together: ${total}.`}`;
   const approveLabel = isOwnRequest(context, approval) ? "Emergency override" : "Approve";
   const buttons = context.hasPermission("dispatch_events") && [
-    renderButton(approveLabel, () => openApproveDialog(context, approval), "small"),
+    !hasEnded && renderButton(approveLabel, () => openApproveDialog(context, approval), "small"),
     renderButton("Reject", () => openRejectDialog(context, approval), "small"),
   ];
   return renderAlert("warning", `${subject} awaits approval ${approval.approval_id}`, detail, undefined, buttons);

@@ -80,6 +80,7 @@ export class Chart {
     return svg.svg(
       { class: "plot", role: "img", "aria-label": description },
       svg.text({ x: -8, y: -8, "text-anchor": "end" }, unit),
+      svg.text({ x: "100%", y: "100%", dy: 29, "text-anchor": "end" }, timeZone.id),
       svg.g(this.#renderValueAxis()),
       svg.g(this.#renderTimeAxis(timeZone)),
       svg.svg({ viewBox: "0 0 100 100", preserveAspectRatio: "none" }, paths),

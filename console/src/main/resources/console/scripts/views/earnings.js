@@ -15,17 +15,18 @@ function formatCents(cents) {
 /**
  * @param {Context} context
  * @param {Resource<Api.HomeEarnings>} earnings
- * @param {string} region
+ * @param {Api.DeviceDetails[]} devices the home's
  */
-export function renderEarnings(context, earnings, region) {
-  return renderResource(earnings, ({ total_cents: totalCents, lines }) =>
+export function renderEarnings(context, earnings, devices) {
+  const timeZone = devices[0] ? context.getTimeZone(devices[0].region) : context.timeZone;
+  return renderResource(earnings, ({ total_cents: totalCents, lines, newest_run_approved_at: approvedAt }) =>
     renderPanel(
       `Earnings: ${formatCents(totalCents)}`,
       renderTable(
         "Earnings",
         [...lines].reverse(),
         [
-          ["Approved", (line) => context.getTimeZone(region).formatDateTime(line.approved_at)],
+          ["Approved", (line) => timeZone.formatDateTime(line.approved_at)],
           [
             "For",
             ({ event_id: event, season }) => (event ? renderLink(event, "event", { event }) : `Season ${season}`),
@@ -36,8 +37,32 @@ export function renderEarnings(context, earnings, region) {
           ["Amount", (line) => formatCents(line.amount_cents), "number"],
           ["Explanation", (line) => line.explanation, "wrap"],
         ],
-        "No approved payment run includes this home.",
+        approvedAt
+          ? [
+              `The runs approved up to ${timeZone.formatDateTime(approvedAt)} pay this home nothing.`,
+              ...devices.flatMap(explainAbsence),
+            ].join(" ")
+          : "No payment run has been approved yet.",
       ),
     ),
   );
+}
+
+/**
+ * Returns what keeps events from selecting the device now, and whether one has commanded it.
+ *
+ * @param {Api.DeviceDetails} device
+ */
+function explainAbsence({ device_id: deviceId, live }) {
+  if (!live) {
+    return [];
+  }
+  const kinds = live.exemptions?.map((exemption) => exemption.kind) ?? [];
+  const causes = [
+    kinds.includes("exemption") && "is exempt",
+    (kinds.includes("opt_out") || live.is_opted_out_locally) && "is opted out",
+    live.is_disqualified && "has a disqualified meter",
+    live.commands.length + live.missing_history_regions.length === 0 && "was commanded by no event",
+  ].filter(Boolean);
+  return causes.length > 0 ? `Device ${deviceId} ${causes.join(", and ")}.` : [];
 }

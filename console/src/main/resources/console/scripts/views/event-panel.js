@@ -17,6 +17,7 @@ import { isDispatching } from "../model/round-history.js";
 import { assessEvent } from "../model/verdict.js";
 import { renderButton, renderCallout, renderFigures, renderLink, renderPanel, renderProperties } from "./components.js";
 import { renderEventChart } from "./event-chart.js";
+import { listShapeRows } from "./event-shape.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { LiveEvent } from "../model/monitor.js" */
@@ -62,6 +63,10 @@ export function renderEventPanel(context, resource) {
           html.div({ class: `verdict ${verdict.tone}` }, html.strong(verdict.headline), html.p(verdict.detail)),
           renderMeasurement(context, status),
           renderProperties([
+            ...listShapeRows(event).flatMap(([label, value]) =>
+              value ? [/** @type {[string, string]} */ ([label, value])] : [],
+            ),
+            ...renderEarliestCommand(event, timeZone, nowMillis),
             ...renderRampIn(event, timeZone, nowMillis),
             ["Start", timeZone.formatTime(event.start, nowMillis)],
             [
@@ -80,6 +85,18 @@ export function renderEventPanel(context, resource) {
     ],
     renderActions(context, resource, status),
   );
+}
+
+/**
+ * @param {Api.EventSummary} event
+ * @param {TimeZone} timeZone
+ * @param {number} nowMillis
+ * @returns {[string, string][]}
+ */
+function renderEarliestCommand({ state, earliest_command: time }, timeZone, nowMillis) {
+  return state === "scheduled" && Date.parse(time) > nowMillis
+    ? [["Earliest command", timeZone.formatTime(time, nowMillis)]]
+    : [];
 }
 
 /**

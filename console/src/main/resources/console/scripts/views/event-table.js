@@ -34,9 +34,15 @@ export function renderEventTable(context, label, events) {
  * @param {Context} context
  * @param {Api.EventSummary} event
  * @param {string[]} [pendingRegions]
+ * @param {number} [assignedCount]
  */
-export function renderEventState(context, event, pendingRegions = context.monitor.listPendingRegions(event.event_id)) {
-  const { tone, headline } = describeState(event, pendingRegions.length > 0, context.getNowMillis());
+export function renderEventState(
+  context,
+  event,
+  pendingRegions = context.monitor.listPendingRegions(event.event_id),
+  assignedCount = context.monitor.findStatus(event.event_id)?.assigned_count ?? 0,
+) {
+  const { tone, headline } = describeState(event, pendingRegions.length > 0, context.getNowMillis(), assignedCount);
   const isFinished = tone === "neutral" && (event.state === "ended" || event.state === "cancelled");
   return [
     isFinished ? html.span({ class: "muted" }, headline) : renderBadge(tone, headline),

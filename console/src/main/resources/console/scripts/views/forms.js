@@ -27,6 +27,12 @@ export function renderField(label, attributes, hint) {
   );
 }
 
+/** @param {string} hint */
+export function renderTokenField(hint) {
+  const attributes = { type: "password", name: "token", required: true, autofocus: true, pattern: "\\s*[!-~]+\\s*" };
+  return renderField("Token", attributes, hint);
+}
+
 /**
  * @param {string} label
  * @param {string} name

@@ -6,8 +6,9 @@ import { renderCallout, renderProperties } from "./components.js";
 /**
  * @param {Api.LoadReturn | undefined} loadReturn
  * @param {Api.LoadShape | undefined} shape
+ * @param {boolean} [hasStopped] whether a measurement may have raised the planned peak
  */
-export function renderLoadReturn(loadReturn, shape) {
+export function renderLoadReturn(loadReturn, shape, hasStopped = false) {
   if (!loadReturn) {
     return undefined;
   }
@@ -24,8 +25,11 @@ export function renderLoadReturn(loadReturn, shape) {
   }
   return [
     renderProperties([
-      ["Peak rebound", formatPower(loadReturn.peak_rebound_mw, shape?.max_rebound_mw)],
-      ["Return per minute", formatPower(loadReturn.ramp_mw_per_minute, shape?.max_ramp_mw_per_minute)],
+      [
+        hasStopped ? "Peak rebound, planned or measured if higher" : "Planned peak rebound",
+        formatPower(loadReturn.peak_rebound_mw, shape?.max_rebound_mw),
+      ],
+      ["Planned return per minute", formatPower(loadReturn.ramp_mw_per_minute, shape?.max_ramp_mw_per_minute)],
     ]),
     excesses
       .filter(([, excessMw]) => excessMw > 0)

@@ -113,17 +113,28 @@ export class ResultDifferences {
   #renderRows({ changes, readPageCount, pageCount }) {
     const { event_id: event, version } = this.#version.event.manifest;
     const hasBase = this.#base !== undefined;
+    const hasHomeRows = (/** @type {string} */ name) =>
+      this.#version.regions.some(
+        ({ manifest }) => manifest.region === name && manifest.parameters.source === "premises",
+      );
     return renderTable(
       "Device rows",
       changes.slice(0, this.#shownCount),
       [
         [
-          "Device proof",
-          ({ after: { participant } }) =>
-            renderLink(participant.device_id, "proof", { event, version, device: participant.device_id }),
+          "Proof",
+          ({ region, after: { participant } }) =>
+            renderLink(
+              hasHomeRows(region) && participant.home_id ? `Home ${participant.home_id}` : participant.device_id,
+              "proof",
+              { event, version, device: participant.device_id },
+            ),
         ],
         ["Region", (change) => change.region],
-        ["Type", ({ after }) => formatConstant(after.participant.device_type)],
+        [
+          "Type",
+          ({ region, after }) => (hasHomeRows(region) ? "Whole home" : formatConstant(after.participant.device_type)),
+        ],
         hasBase && ["Before (Wh)", ({ before }) => formatNumber(before?.shed_wh), "number"],
         ["Shed (Wh)", ({ after }) => formatNumber(after.shed_wh), "number"],
         hasBase && ["Difference (Wh)", (change) => formatNumber(computeDifferenceWh(change)), "number"],

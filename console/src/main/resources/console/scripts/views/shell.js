@@ -1,7 +1,7 @@
 /** @file The frame around every page: navigation, the overall verdict, the stop button, alerts and the notice. */
 
 import { html } from "../core/dom.js";
-import { createAddress } from "../core/navigation.js";
+import { createAddress, openAddress } from "../core/navigation.js";
 import { openCancelAllDialog } from "../dialogs/cancel-events.js";
 import { assessEvent } from "../model/verdict.js";
 import { renderAlerts, renderOutstandingRequests, renderSiteLinks } from "./alerts.js";
@@ -77,7 +77,12 @@ export function renderShell(context, pageName, signOut) {
         renderNavigation(context, pageName),
         html.span({ role: "status" }, renderBadge(summary.tone, summary.headline)),
         html.span({ class: "clock" }, context.timeZone.formatTime(nowMillis, nowMillis)),
-        html.span({ class: "user muted" }, `${session.principal.name} · ${session.principal.role}`),
+        html.span(
+          { class: "user muted", title: session.principal.name },
+          `${session.principal.name} `,
+          html.br(),
+          session.principal.role,
+        ),
         renderButton("Sign out", signOut, "small"),
         context.hasPermission("dispatch_events") &&
           html.button(
@@ -125,7 +130,12 @@ function renderNavigation(context, pageName) {
     { "aria-label": "Sections" },
     SECTIONS.filter((section) => context.canOpenPage(section.pageNames[0] ?? "")).map(({ label, pageNames }) =>
       html.a(
-        { href: createAddress(pageNames[0] ?? ""), "aria-current": pageNames.includes(pageName) && "page" },
+        {
+          href: createAddress(pageNames[0] ?? ""),
+          "aria-current": pageNames.includes(pageName) && "page",
+          // A link to the present address would not load its page again.
+          onclick: location.hash === createAddress(pageNames[0] ?? "") && (() => openAddress(location.hash)),
+        },
         label,
       ),
     ),

@@ -25,6 +25,7 @@ import io.gridshed.core.payments.proto.LostRuns;
 import io.gridshed.core.payments.proto.PaymentRequest;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.RunPeriod;
+import io.gridshed.core.payments.proto.RunState;
 import io.gridshed.core.verification.MeterSource;
 import io.gridshed.replication.ArchiveScope;
 import java.io.IOException;
@@ -151,6 +152,13 @@ public final class PaymentService {
 
     /** @param accountId null for the lines of all occupants */
     public HomeEarnings getEarnings(String homeId, @Nullable String accountId) {
+        // Read first, so that the lines cover at least this run.
+        Instant newestRunApprovedAt = replica.readState(CenterState::getLedger)
+                .streamRuns(Long.MAX_VALUE)
+                .filter(run -> run.getState() == RunState.RUN_STATE_APPROVED)
+                .findFirst()
+                .map(run -> Instant.ofEpochMilli(run.getApprovedMillis()))
+                .orElse(null);
         List<HomeEarnings.Earning> allLines = readLedger(ledger -> ledger.listHomeBookings(homeId).stream()
                 .map(booking -> PaymentViews.describeEarning(
                         ledger.getRun(booking.item().getRunNumber()), booking.item(), booking.line()))
@@ -166,7 +174,8 @@ public final class PaymentService {
         return new HomeEarnings(
                 homeId,
                 lines.stream().mapToLong(HomeEarnings.Earning::amountCents).sum(),
-                lines);
+                lines,
+                newestRunApprovedAt);
     }
 
     private RunExport openExport(long runNumber, Set<PaymentRun.State> allowedStates) {

@@ -11,6 +11,7 @@ import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TokenService;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.operator.AmendPreview;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.AuditEntry;
 import io.gridshed.client.operator.CancelRequest;
@@ -88,6 +89,16 @@ public final class CenterRoutes {
                         AmendRequest.class,
                         (request, body) -> events.amendEvent(
                                 Caller.fromRequest(request), request.getPathParameter("event_id"), body)),
+                Route.defineRoute(
+                                "POST",
+                                "/v1/events/{event_id}/amend-previews",
+                                Permission.DISPATCH_EVENTS,
+                                "Preview an amend without applying it")
+                        .acceptJson(AmendRequest.class)
+                        .respondWithJson(
+                                AmendPreview.class,
+                                request -> events.previewAmend(
+                                        request.getPathParameter("event_id"), request.readJson(AmendRequest.class))),
                 defineChange(
                         "POST",
                         "/v1/events/{event_id}/cancel",

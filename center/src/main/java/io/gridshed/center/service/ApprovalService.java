@@ -185,7 +185,10 @@ public record ApprovalService(CenterReplica replica, EventService events) {
                 proposed.map(event -> EventViews.summarizeEvent(event, nowMillis))
                         .orElse(null),
                 current.map(event -> EventViews.summarizeEvent(event, nowMillis))
-                        .orElse(null));
+                        .orElse(null),
+                held.getOverrideReason().isEmpty()
+                        ? null
+                        : Instant.ofEpochMilli(held.getExpiresMillis() - ApprovalTable.OVERRIDE_ALERT_MILLIS));
     }
 
     private static <T> T parseRequest(HeldRequest held, Class<T> type) {

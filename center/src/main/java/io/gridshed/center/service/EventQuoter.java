@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.gridshed.center.CenterSettings;
@@ -33,6 +34,7 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.EventRecordOrBuilder;
 import io.gridshed.core.center.proto.GuardLimits;
+import io.gridshed.core.center.proto.HeldRequest;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.Share;
@@ -286,12 +288,7 @@ public final class EventQuoter {
                 .ifPresent(error -> {
                     throw new InvalidInputException(error);
                 });
-        RegionLinks.Answers<CapacityQuote> quotes = links.readRegions(
-                scope.regions(),
-                link -> link.fetchQuote(EventTable.createSpec(
-                        draft,
-                        link.getRegion(),
-                        Share.newBuilder().setWatts(draft.getTargetWatts()).build())));
+        RegionLinks.Answers<CapacityQuote> quotes = fetchPreviewQuotes(draft, scope.regions());
         Map<String, Long> shares = ReturnQuoter.splitTarget(draft, quotes.byRegion());
         var previews = new ReturnQuoter(links, returns.dispatch(), /* isPreview= */ true);
         EventRecord event = previews.chooseWindow(
@@ -314,6 +311,17 @@ public final class EventQuoter {
         EventRecord quoted = addQuotes(draft, quotes);
         double sustainedWatts = quoted.getSustainedCapacityWatts();
         Plan plan = isComplete ? sumPlans(plans) : null;
+        EventRecord proposed = event.toBuilder()
+                .setEventId(Strings.nullToEmpty(request.eventId()))
+                .setRevision(1)
+                .addAllLeftOutRegions(quotes.unreachableRegions())
+                .putAllShares(Maps.transformValues(
+                        shares,
+                        watts -> Share.newBuilder()
+                                .setWatts(watts)
+                                .setRevision(1)
+                                .build()))
+                .build();
         return new EventPreview(
                 RegionViews.toMegawatts(draft.getTargetWatts()),
                 Instant.ofEpochMilli(draft.getStartMillis()),
@@ -339,7 +347,51 @@ public final class EventQuoter {
                                 findStartWarning(findRequestedStart(request)).stream(),
                                 ReturnQuoter.listWarnings(event, loadReturn).stream(),
                                 EventGuards.findWarnings(quoted, getGuardLimits()).stream())
-                        .toList());
+                        .toList(),
+                EventViews.summarizeEvent(proposed, replica.getEpochMillis()),
+                event.getReturnLimits().hasMinWindowMillis()
+                        && event.getReturnLimits().getMaxReboundWatts() == 0,
+                findApprovalTotalMw(proposed, /* isScopeNarrowed= */ false));
+    }
+
+    private RegionLinks.Answers<CapacityQuote> fetchPreviewQuotes(EventRecord draft, Set<String> regions) {
+        Share share = Share.newBuilder().setWatts(draft.getTargetWatts()).build();
+        return links.readRegions(
+                regions, link -> link.fetchQuote(EventTable.createSpec(draft, link.getRegion(), share)));
+    }
+
+    /** Returns nothing unless each of {@code regions} answers. */
+    Optional<AmendPreviewer.Capacity> quoteCapacity(EventRecord draft, Set<String> regions) {
+        RegionLinks.Answers<CapacityQuote> quotes = fetchPreviewQuotes(draft, regions);
+        if (!quotes.byRegion().keySet().equals(regions)) {
+            return Optional.empty();
+        }
+        Map<String, Long> shares = ReturnQuoter.splitTarget(draft, quotes.byRegion());
+        long homeCount = quotes.byRegion().entrySet().stream()
+                .map(entry -> describeQuote(
+                        entry.getKey(), draft.getScope(), entry.getValue(), shares.getOrDefault(entry.getKey(), 0L)))
+                .mapToLong(EventPreview.Region::homeCount)
+                .sum();
+        return Optional.of(new AmendPreviewer.Capacity(
+                RegionViews.toMegawatts(addQuotes(draft, quotes).getSustainedCapacityWatts()),
+                homeCount,
+                /* isPlanned= */ false));
+    }
+
+    /** Returns the sum of all events' targets if {@code proposed} would await a second person. */
+    @Nullable
+    Double findApprovalTotalMw(EventRecord proposed, boolean isScopeNarrowed) {
+        HeldRequest held = HeldRequest.newBuilder()
+                .setProposedEvent(proposed)
+                .setIsScopeNarrowed(isScopeNarrowed)
+                .build();
+        return ApprovalSettings.readSettings(getConfig.get())
+                .createRule()
+                .flatMap(rule -> Optional.of(replica.readState(state ->
+                                state.getApprovals().computeTotalWatts(held, replica.getEarliestEpochMillis())))
+                        .filter(totalWatts -> totalWatts > rule.getThresholdWatts()))
+                .map(watts -> RegionViews.toMegawatts(watts))
+                .orElse(null);
     }
 
     private static Plan sumPlans(Map<String, CapacityQuote> plans) {

@@ -10,6 +10,7 @@ import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.AmendPreview;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.Checks;
@@ -103,6 +104,14 @@ public final class EventService {
             prepareAmend(eventId, request, builder);
             heldRequests.addRule(builder, request);
         }));
+    }
+
+    public AmendPreview previewAmend(String eventId, AmendRequest request) {
+        EventRecord current = getEvent(eventId);
+        OperatorRequest.Builder operation = OperatorRequest.newBuilder();
+        prepareAmend(eventId, request, operation);
+        EventStatus status = getEventStatus(eventId, Integer.MAX_VALUE, Duration.ZERO);
+        return new AmendPreviewer(replica, quoter).previewAmend(current, status, operation.build());
     }
 
     void prepareAmend(String eventId, AmendRequest request, OperatorRequest.Builder operation) {

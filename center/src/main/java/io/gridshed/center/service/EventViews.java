@@ -42,7 +42,7 @@ final class EventViews {
         EventState state = getState(event, nowMillis);
         long targetWatts = state == EventState.ACTIVE || state == EventState.PAUSED
                 ? EventSchedules.getTargetWatts(event, nowMillis)
-                : event.getTargetWatts();
+                : state == EventState.CANCELLED ? findBegunPeakWatts(event) : event.getTargetWatts();
         double fraction = (double) targetWatts / Math.max(1, event.getTargetWatts());
         return new EventSummary(
                 event.getEventId(),
@@ -64,6 +64,16 @@ final class EventViews {
                         .keySet())),
                 StepViews.describeSteps(event.getStepsList(), EventStep::getWatts),
                 ReturnViews.describeShape(EventTable.createSpec(event, "", Share.getDefaultInstance())));
+    }
+
+    /** Returns the highest step that had begun when {@code event} was cancelled or, if none had, its target. */
+    private static long findBegunPeakWatts(EventRecord event) {
+        long stopMillis = event.getIsCancelled() ? event.getCancelMillis() : EventTable.getHardEndMillis(event);
+        return event.getStepsList().stream()
+                .filter(step -> step.getWatts() > 0 && step.getStartMillis() <= stopMillis)
+                .mapToLong(EventStep::getWatts)
+                .max()
+                .orElse(event.getTargetWatts());
     }
 
     static EventStatus describeStatus(

@@ -11,6 +11,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.TokenDetails;
 import io.gridshed.client.operator.TokenRequest;
+import io.gridshed.core.center.ApprovalTable;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.Refusal;
@@ -73,7 +74,13 @@ public final class TokenService {
         Checks.checkName("token_id", tokenId);
         Decision decision = runner.commitRequest(caller, "revoke_token", tokenId, operation -> {
             // A token that was issued after a restored backup has no record, unless a surviving cell had one.
-            if (!readTokens().containsKey(tokenId) && !replica.readState(CenterState::wasRestored)) {
+            if (tokenId.startsWith(ApprovalTable.SIGN_ON_TOKEN_PREFIX)) {
+                operation.setRefusal(
+                        RequestRunner.createRefusal(
+                                Refusal.Reason.REASON_CONFLICT,
+                                "token_id=" + tokenId
+                                        + " is a user of single sign-on. Disable that user at the identity provider; the access then ends within settings.oidc.token_lifetime."));
+            } else if (!readTokens().containsKey(tokenId) && !replica.readState(CenterState::wasRestored)) {
                 operation.setRefusal(
                         RequestRunner.createRefusal(Refusal.Reason.REASON_NOT_FOUND, "Unknown token_id: " + tokenId));
             } else if (tokenId.equals(callerTokenId)) {

@@ -44,7 +44,7 @@ final class Chromium implements AutoCloseable {
                 browser.newContext(new Browser.NewContextOptions()
                         .setIgnoreHTTPSErrors(true)
                         .setTimezoneId("Asia/Tokyo")
-                        .setViewportSize(1440, 900)),
+                        .setViewportSize(1366, 768)),
                 url,
                 otherUrls);
     }

@@ -156,6 +156,22 @@ final class ConsoleTab implements AutoCloseable {
         PlaywrightAssertions.assertThat(page.locator(selector)).hasCount(expectedCount);
     }
 
+    /** Checks that the element's center is inside the window, and that nothing covers it. */
+    void assertUncovered(String selector) {
+        assertThat(page.locator(selector).evaluate("""
+                element => {
+                  const { x, y, width, height } = element.getBoundingClientRect();
+                  return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+                }"""))
+                .as("whether selector=%s is in view", selector)
+                .isEqualTo(true);
+    }
+
+    /** Saves what the window shows. */
+    void saveScreenshot(String screenshotName) {
+        page.screenshot(new Page.ScreenshotOptions().setPath(SCREENSHOT_DIRECTORY.resolve(screenshotName + ".png")));
+    }
+
     /** Saves a screenshot, and checks the page with axe-core in both color schemes. */
     void inspectPage(String screenshotName) {
         for (ColorScheme scheme : List.of(ColorScheme.LIGHT, ColorScheme.DARK)) {

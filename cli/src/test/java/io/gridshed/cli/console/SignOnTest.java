@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import io.gridshed.cli.Main;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.client.config.ClusterConfig;
@@ -67,6 +68,7 @@ class SignOnTest {
                 awaitRenewal(tab, "slow-token");
                 awaitRenewal(tab, "failing-me");
                 awaitRenewal(tab, "no-fault");
+                tab.saveScreenshot("sign-on-renewed");
                 tab.clickButton("Stop all events");
                 tab.awaitText("body", "Cancel of all events: acknowledged");
                 assertThat(duplicate.locator("header").innerText()).contains("ada@utility.example");
@@ -75,6 +77,7 @@ class SignOnTest {
                 setGroups(Map.of("ada", List.of("staff"), "grace", List.of("staff")));
                 tab.awaitText(".user", "viewer");
                 assertThat(tab.findButton("Stop all…").count()).isZero();
+                tab.saveScreenshot("sign-on-demoted");
 
                 String refreshToken = readGrant(tab).get("refreshToken").asText();
                 tab.clickButton("Sign out");
@@ -90,6 +93,7 @@ class SignOnTest {
 
                 setGroups(Map.of());
                 tab.awaitText(".alerts", "Your sign-in cannot be renewed");
+                tab.saveScreenshot("sign-on-ending");
             }
             assertThat(cluster.runCli("audit list").out()).containsPattern("ada@utility.example +sign_out");
         });
@@ -166,8 +170,13 @@ class SignOnTest {
 
     private void checkUserWithoutRole() throws IOException {
         setGroups(Map.of("guest", List.of("visitors")));
+        assertThat(cluster.runCli("token revoke oidc-0123456789abcdef").out())
+                .contains("Disable that user at the identity provider");
         try (ConsoleTab tab = signInToConsole("guest")) {
             tab.awaitText(".sign-in", "none of the groups=[\"visitors\"] of guest@utility.example");
+            tab.page.route("**/v1/sign-on", Route::abort, new Page.RouteOptions().setTimes(1));
+            tab.page.reload();
+            tab.findButton("Use single sign-on").waitFor();
         }
     }
 

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 /** The header of a CSV file: the first record that has every required column under some separator. Thread-safe. */
 final class CsvHeader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
+    private static final int MAX_LISTED_NAME_COUNT = 20;
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
 
     /** Under a wrong separator, quotes stay in the names, or several columns are read as one. */
@@ -62,15 +63,23 @@ final class CsvHeader {
         String defect = ": no header with the columns %s in lines 1 to %d; expected CSV text in UTF-8"
                 .formatted(String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT);
         List<String> fewestMissing = requiredColumns;
+        List<CsvHeader> candidates = new ArrayList<>();
         for (int lineNumber = 1; lineNumber <= MAX_TITLE_LINE_COUNT; lineNumber++) {
             String prefix = peekPrefix(text);
             Optional<CsvHeader> header = requireNonNullElse(mapping.headerLine(), lineNumber) == lineNumber
                     ? parseHeader(prefix, lineNumber, mapping, requiredColumns)
                     : Optional.empty();
             List<String> missing = header.map(CsvHeader::listMissingColumns).orElse(requiredColumns);
+            if (header.filter(found -> String.join("", found.record.cells()).contains("\0"))
+                    .isPresent()) {
+                throw new InvalidInputException(
+                        "%s, line %d: the text has NUL characters, as UTF-16 does; save the file as CSV in UTF-8"
+                                .formatted(sourceName, lineNumber));
+            }
             if (missing.isEmpty() && header.isPresent()) {
                 return header.get();
             }
+            header.ifPresent(candidates::add);
             if (missing.size() < fewestMissing.size()) {
                 fewestMissing = missing;
                 defect = ", line %d: the header lacks the required column %s"
@@ -82,8 +91,24 @@ final class CsvHeader {
         }
         String meaning =
                 splitMeanings(Iterables.getFirst(fewestMissing, "")).findFirst().orElseThrow();
-        throw new InvalidInputException("%s%s. If a column has another name, pass --mapping with %s"
-                .formatted(sourceName, defect, ColumnMapping.formatColumn("NAME", meaning)));
+        throw new InvalidInputException("%s%s%s. If a column has another name, pass --mapping with %s"
+                .formatted(
+                        sourceName, defect, describeClosest(candidates), ColumnMapping.formatColumn("NAME", meaning)));
+    }
+
+    /** Names the columns of the first line with the fewest missing columns, and of those with the most. */
+    private static String describeClosest(List<CsvHeader> candidates) {
+        return candidates.stream()
+                .min(Comparator.comparingInt((CsvHeader header) ->
+                                header.listMissingColumns().size())
+                        .thenComparingInt(header -> -header.keys.size()))
+                .map(header -> IntStream.range(0, Math.min(header.keys.size(), MAX_LISTED_NAME_COUNT))
+                        .mapToObj(index -> "'" + InvalidInputException.truncateValue(header.getName(index)) + "'")
+                        .collect(Collectors.joining(
+                                ", ",
+                                ". The columns found are ",
+                                header.keys.size() > MAX_LISTED_NAME_COUNT ? " and more" : "")))
+                .orElse("");
     }
 
     /** Returns the position, as in "column 3", for a column without a name. */

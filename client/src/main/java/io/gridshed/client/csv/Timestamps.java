@@ -26,6 +26,8 @@ public final class Timestamps {
     private static final Pattern AMBIGUOUS_DOTTED_DATE =
             Pattern.compile("0?([1-9]|1[0-2])\\.(?!0?\\1\\.)0?([1-9]|1[0-2])\\.\\d{4}.*");
 
+    private static final Pattern TWO_DIGIT_YEAR = Pattern.compile("\\d{1,2}[ -]\\p{Alpha}{3}[ -]\\d{2}( .*)?");
+
     private static final List<DateTimeFormatter> FORMATS = Stream.of(
                     "uuuu-M-d", "uuuu/M/d", "d.M.uuuu", "d MMM uuuu", "d-MMM-uuuu", "MMM d, uuuu")
             .flatMap(date -> Stream.of(createFormat(date, "H", ""), createFormat(date, "h", "[ ]a")))
@@ -132,6 +134,9 @@ public final class Timestamps {
     private static TemporalAccessor parseFields(String text) {
         if (hasAmbiguousDate(text)) {
             throw new IllegalArgumentException("has an ambiguous order of day and month; write the date as YYYY-MM-DD");
+        }
+        if (TWO_DIGIT_YEAR.matcher(text).matches()) {
+            throw new IllegalArgumentException("has a year of two digits; write all four, or the date as YYYY-MM-DD");
         }
         DateTimeParseException failure = null;
         for (DateTimeFormatter format : FORMATS) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that awaits a second person or, with {@code overrideReason}, one that its requester recently approved alone.
  *
- * @param totalMw the highest sum of the targets of concurrent events, this request included, as of the listing
+ * @param totalMw the highest sum of the targets of concurrent events, this request included, as of the listing or the override
  * @param expiresAt when it leaves the list
  * @param proposedEvent the event as the request would leave it, by its last quote
  * @param presentEvent the event that an amend concerns
@@ -21,7 +21,8 @@ public record Approval(
         @Nullable AmendRequest amendment,
         @Nullable String overrideReason,
         @Nullable EventSummary proposedEvent,
-        @Nullable EventSummary presentEvent) {
+        @Nullable EventSummary presentEvent,
+        @Nullable Instant overriddenAt) {
     public static final String PATH = "/v1/approvals";
 
     /**

@@ -85,6 +85,7 @@ public record DeviceDetails(
      * @param effectiveAt of the move or re-enrollment that brought the device; no event selects it earlier
      * @param curtailment what the device is doing, which may differ from the desired state; absent in normal operation
      * @param exclusion why the device's connector would not curtail it, so that no event selects it
+     * @param isDisqualified whether its meter is so faulty that no new event selects it
      */
     public record Live(
             long epoch,
@@ -102,7 +103,8 @@ public record DeviceDetails(
             List<String> missingHistoryRegions,
             @Nullable Instant effectiveAt,
             @Nullable Curtailment curtailment,
-            @Nullable String exclusion) {
+            @Nullable String exclusion,
+            boolean isDisqualified) {
 
         private Live redactFor(Role role) {
             return new Live(
@@ -123,7 +125,8 @@ public record DeviceDetails(
                     missingHistoryRegions,
                     effectiveAt,
                     curtailment,
-                    exclusion);
+                    exclusion,
+                    isDisqualified);
         }
     }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param deviceCount the devices needed at the start
  * @param homeCount an estimate of the homes of those devices
  * @param warnings reasons for which creating the event needs {@code confirm}
+ * @param event as it would be created. Its identifier is empty unless the request has one.
+ * @param hasFeederWindow whether feeder limits have lengthened the restore window, which only their devices then use
+ * @param approvalTotalMw the sum of all events' targets, if the event would await a second person
  */
 public record EventPreview(
         double targetMw,
@@ -34,7 +37,10 @@ public record EventPreview(
         long homeCount,
         List<Region> regions,
         List<String> unreachableRegions,
-        List<String> warnings) {
+        List<String> warnings,
+        EventSummary event,
+        boolean hasFeederWindow,
+        @Nullable Double approvalTotalMw) {
     /**
      * One region's quote.
      *

@@ -1,7 +1,10 @@
 package io.gridshed.client.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.gridshed.core.dispatch.RoundSchedule;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What operators have asked of an event.
  *
- * @param targetMw with steps: that of the step in force; before the start and once the event is over, the highest
+ * @param targetMw with steps: that of the step in force; before the start and once the event is over, the highest, of a cancelled
+ *     event among those that had begun
  * @param hardEnd the end plus the restore window, or the end of a cancel's ramp. While a region lacks this
  *     revision, it is no earlier than the hard end that the region follows. An offline device stops at its expiry.
  * @param rampInS seconds before the start over which the shed rises to the target
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param leftOutRegions regions of the scope without a share: cut off when the scope was set
  * @param locallyCancelledRegions regions that have reported a cancel at their own API to the center
  * @param steps absent if the target is constant
+ * @param earliestCommand no device acts before it: the start, less the ramp-in or the longest lead of slow appliances, and less any pre-cooling
  */
 public record EventSummary(
         String eventId,
@@ -36,4 +41,50 @@ public record EventSummary(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> leftOutRegions,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> locallyCancelledRegions,
         @Nullable List<TargetStep> steps,
-        @Nullable LoadShape loadShape) {}
+        @Nullable LoadShape loadShape,
+        Instant earliestCommand) {
+    /** Derives {@code earliestCommand} from the other values. */
+    public EventSummary(
+            String eventId,
+            @Nullable String name,
+            EventState state,
+            long revision,
+            Scope scope,
+            double targetMw,
+            Instant start,
+            Instant end,
+            Instant hardEnd,
+            long restoreWindowS,
+            long rampInS,
+            int priority,
+            Map<String, Double> sharesMw,
+            List<String> leftOutRegions,
+            List<String> locallyCancelledRegions,
+            @Nullable List<TargetStep> steps,
+            @Nullable LoadShape loadShape) {
+        this(
+                eventId,
+                name,
+                state,
+                revision,
+                scope,
+                targetMw,
+                start,
+                end,
+                hardEnd,
+                restoreWindowS,
+                rampInS,
+                priority,
+                sharesMw,
+                leftOutRegions,
+                locallyCancelledRegions,
+                steps,
+                loadShape,
+                computeEarliestCommand(start, rampInS, requireNonNullElse(loadShape, LoadShape.NONE)));
+    }
+
+    private static Instant computeEarliestCommand(Instant start, long rampInS, LoadShape shape) {
+        return Instant.ofEpochMilli(RoundSchedule.computeEarliestCommandMillis(
+                start.toEpochMilli(), 1000 * rampInS, 1000 * requireNonNullElse(shape.precoolS(), 0L)));
+    }
+}

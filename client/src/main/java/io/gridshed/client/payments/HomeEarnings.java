@@ -4,8 +4,16 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A home's approved ledger lines, oldest run first. */
-public record HomeEarnings(String homeId, long totalCents, List<Earning> lines) {
+/**
+ * A home's approved ledger lines, oldest run first.
+ *
+ * @param newestRunApprovedAt of any home; absent until a run is approved
+ */
+public record HomeEarnings(
+        String homeId,
+        long totalCents,
+        List<Earning> lines,
+        @Nullable Instant newestRunApprovedAt) {
     public static final String PATH = "/v1/homes/{home_id}/earnings";
 
     /**

@@ -66,6 +66,7 @@ class CsvReaderTest {
                 "device_id,rated_kw\\n\"a,1\\nb,2 # malformed CSV",
                 "title\\ndevice_id,power\\na,1 # f.csv, line 2: the header lacks the required column rated_kw",
                 "device_id,rated_kw,Rated kW\\na,1,2 # the header has the column rated_kw twice",
+                "title\\nUnit,Power\\na,1 # The columns found are 'Unit', 'Power'. If",
                 "`` # f.csv: no header with the columns device_id, rated_kw"
             })
     void namesTheLineAndCauseOfADefect(String text, String expectedMessage) {
@@ -239,6 +240,7 @@ class CsvReaderTest {
         "01/02/2026 17:00, ambiguous order of day and month",
         "2026-11-01 01:30, occurs twice",
         "2026-03-08 02:30, does not exist",
+        "31-Dec-27 12:00, has a year of two digits",
         "2026-02-30 12:00, is not a date and time"
     })
     void refusesAmbiguousTimes(String text, String expectedMessage) {

@@ -31,7 +31,7 @@ public final class ApprovalTable {
     private static final int MAX_HELD_COUNT = 100;
 
     /** How long an emergency override stays listed. */
-    private static final long OVERRIDE_ALERT_MILLIS = Duration.ofHours(8).toMillis();
+    public static final long OVERRIDE_ALERT_MILLIS = Duration.ofHours(8).toMillis();
 
     private final Map<String, HeldRequest> requests = new LinkedHashMap<>();
     private final EventTable events;

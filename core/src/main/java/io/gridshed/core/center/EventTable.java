@@ -281,6 +281,17 @@ public final class EventTable {
 
     /** @param earliestMillis a time that has passed, even if {@code nowMillis} is from a clock that is ahead */
     Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis, ApprovalTable.Gate gate) {
+        Decision decision = decideAmend(request, nowMillis, earliestMillis, gate);
+        decision.getEventsList().forEach(this::putEvent);
+        return decision;
+    }
+
+    /** Returns the decision on {@code request} apart from any approval, and changes nothing. */
+    public Decision decideAmend(AmendEvent request, long nowMillis, long earliestMillis) {
+        return decideAmend(request, nowMillis, earliestMillis, decision -> decision);
+    }
+
+    private Decision decideAmend(AmendEvent request, long nowMillis, long earliestMillis, ApprovalTable.Gate gate) {
         EventRecord current = findEvent(request.getEventId()).orElse(null);
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
@@ -294,11 +305,9 @@ public final class EventTable {
         // A time that an operator gives is checked against the node's own, since a lower bound would let a past one
         // through.
         boolean hasTime = !request.getReplacesAllSteps() && (request.hasStartMillis() || request.hasEndMillis());
-        Decision decision = gate.reviewDecision(
+        return gate.reviewDecision(
                 new EventAmendment(current, request, hasTime ? nowMillis : earliestMillis, earliestMillis, isVersion5())
                         .decideAmend());
-        decision.getEventsList().forEach(this::putEvent);
-        return decision;
     }
 
     /** Returns whether no region accepts an amend of {@code event} at {@code nowMillis}. */

@@ -55,6 +55,15 @@ public final class RoundSchedule {
         return CommandTimes.getPlannedBeginMillis(spec, 0) - getSelectionLeadMillis(spec);
     }
 
+    /** Returns a time before which no device acts for an event, whatever lead its appliances need. */
+    public static long computeEarliestCommandMillis(long startMillis, long rampInMillis, long precoolMillis) {
+        EventSpec spec = EventSpec.newBuilder()
+                .setStartMillis(startMillis)
+                .setRampInMillis(rampInMillis)
+                .build();
+        return CommandTimes.getPlannedBeginMillis(spec, MAXIMUM_LEAD_MILLIS) - precoolMillis;
+    }
+
     private static long getSelectionLeadMillis(EventSpec spec) {
         return Math.max(SELECTION_LEAD_MILLIS, Precooling.getDurationMillis(spec));
     }

@@ -30,7 +30,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Describes one device from committed state and observations. */
 public final class DeviceStatusReader {
-    /** The region keeps an action only while it is desired. */
+    /** The region keeps an action only while it is desired, or a cancel's ramp ends it. */
     private static final String EARLIER_ACTION = "the one that it was sent before the release";
 
     private static final String UNKNOWN_ACTION = "any that it holds from a former region or a lost cell";
@@ -66,6 +66,10 @@ public final class DeviceStatusReader {
                         registry.getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
                                 ? ""
                                 : observation.getExclusion())
+                .setIsDisqualified(state.getCandidateTable()
+                        .presence()
+                        .disqualifiedDevices()
+                        .contains(deviceIndex))
                 .setIsOptedOutLocally(state.isOptedOutLocally(deviceIndex))
                 .addAllRestrictions(state.findRestrictions(deviceIndex))
                 .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))
@@ -202,11 +206,14 @@ public final class DeviceStatusReader {
                 .toList();
     }
 
-    private static DeviceCurtailment describePeriod(
+    private DeviceCurtailment describePeriod(
             PeriodCohort cohort, int deviceIndex, DeviceCurtailment.Phase phase, long minEndMillis) {
+        Action rampedAction = phase == DeviceCurtailment.Phase.PHASE_CANCEL_RAMP
+                ? state.getShadows().createCursor().readState(deviceIndex).findRampedAction()
+                : null;
         return DeviceCurtailment.newBuilder()
                 .setEventId(cohort.period().getEventId())
-                .setAction(EARLIER_ACTION)
+                .setAction(rampedAction == null ? EARLIER_ACTION : describeAction(rampedAction))
                 .setPhase(phase)
                 .setEndMillis(Math.max(minEndMillis, cohort.getEndMillis(deviceIndex)))
                 .build();

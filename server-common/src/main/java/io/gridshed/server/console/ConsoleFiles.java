@@ -1,5 +1,8 @@
 package io.gridshed.server.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.html.HtmlEscapers;
 import com.google.common.io.Resources;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.server.http.Request;
@@ -31,9 +34,12 @@ public final class ConsoleFiles {
 
     private ConsoleFiles() {}
 
-    public static List<Route> createRoutes() {
+    public static List<Route> createRoutes(String site) {
         return List.of(
-                createRoute("/", "text/html; charset=utf-8", _ -> "index.html"),
+                Route.defineRoute("GET", "/", null, "Read a file of the console")
+                        .respondWithStream(
+                                "text/html; charset=utf-8",
+                                (_, output) -> output.write(renderIndex(site).getBytes(UTF_8))),
                 createRoute("/console/icon.svg", "image/svg+xml", _ -> "icon.svg"),
                 createRoute(
                         "/console/styles/{file}",
@@ -43,6 +49,12 @@ public final class ConsoleFiles {
                         "/console/scripts/<file>",
                         "text/javascript; charset=utf-8",
                         request -> "scripts/" + request.getPathParameter("file")));
+    }
+
+    /** The sign-in form names the site before any request has a token. */
+    private static String renderIndex(String site) throws IOException {
+        return Resources.toString(Resources.getResource(ConsoleFiles.class, "/console/index.html"), UTF_8)
+                .replace("{site}", HtmlEscapers.htmlEscaper().escape(site));
     }
 
     private static Route createRoute(String path, String mediaType, Function<Request, String> getFilePath) {

@@ -133,7 +133,7 @@ public final class HttpServer implements AutoCloseable {
         var admission = new RequestAdmission(RunQueue::isCongested);
         List<Route> limitedRoutes = routes.stream().map(admission::limitRoute).toList();
         List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(limitedRoutes, context, logs));
-        allRoutes.addAll(ConsoleFiles.createRoutes());
+        allRoutes.addAll(ConsoleFiles.createRoutes(context.node().site()));
         var server = new HttpServer(context, tokenGuard, allRoutes, connectionLimits);
         // Prometheus sees no increase in a series whose first sample is already 1.
         allRoutes.forEach(route -> server.registerTimer(route, 500));

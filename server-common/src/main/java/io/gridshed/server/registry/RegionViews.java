@@ -79,7 +79,7 @@ public final class RegionViews {
                 current.hasShedWatts() ? Math.max(0, status.getRegionTimeMillis() - current.getTimeMillis()) : null,
                 current.hasShedWatts() ? current.getSilentFraction() : null,
                 isLive ? toMegawatts(measurement.getCapacityWatts()) : null,
-                current.hasShedWatts() ? toMegawatts(current.getEstimatedWatts()) : null,
+                current.hasShedWatts() ? toMegawatts(limitEstimatedWatts(current)) : null,
                 current.hasShedWatts() ? toMegawatts(current.getSettlingWatts()) : null,
                 isLive ? toMegawatts(measurement.getShortfallWatts()) : 0,
                 isLive ? toMegawatts(measurement.getCommandedWatts()) : null,
@@ -131,6 +131,12 @@ public final class RegionViews {
     /** Returns the region's share of the step in force. */
     public static double getShareMw(EventSpec spec, EventState state) {
         return state == EventState.PAUSED ? 0 : toMegawatts(spec.getTargetWatts());
+    }
+
+    /** The estimate is a part of the shed, although noise can make the metered part negative. */
+    private static double limitEstimatedWatts(RoundMeasurement measurement) {
+        double shedWatts = measurement.getShedWatts();
+        return Math.clamp(measurement.getEstimatedWatts(), Math.min(0, shedWatts), Math.max(0, shedWatts));
     }
 
     public static Scope describeScope(List<String> regions, EventScope scope) {
@@ -279,7 +285,8 @@ public final class RegionViews {
                 status.getFormerRegionsList(),
                 toInstant(status.getIsOwned() ? status.getOwnershipStartMillis() : 0),
                 status.hasCurtailment() ? describeCurtailment(status.getCurtailment()) : null,
-                Strings.emptyToNull(status.getExclusion()));
+                Strings.emptyToNull(status.getExclusion()),
+                status.getIsDisqualified());
     }
 
     private static DeviceDetails.Curtailment describeCurtailment(DeviceCurtailment curtailment) {

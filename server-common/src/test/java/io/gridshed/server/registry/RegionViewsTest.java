@@ -3,11 +3,22 @@ package io.gridshed.server.registry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.client.operator.EventState;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.server.region.proto.RegionEventStatus;
 import org.junit.jupiter.api.Test;
 
 class RegionViewsTest {
+    @Test
+    void reportsNoMoreAsEstimatedThanTheWholeShed() {
+        var status = RegionEventStatus.newBuilder()
+                .setCurrentMeasurement(
+                        RoundMeasurement.newBuilder().setShedWatts(2_040_000).setEstimatedWatts(2_095_000));
+
+        assertThat(RegionViews.describeEvent("north", status.build()).estimatedMw())
+                .isEqualTo(2.04);
+    }
+
     @Test
     void keepsAnEventEndedIfItsCancelArrivedAfterItHadFinished() {
         var status = RegionEventStatus.newBuilder()
