@@ -2,6 +2,7 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
@@ -15,11 +16,15 @@ import io.gridshed.gateway.link.proto.ConnectorBatch;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
+import io.gridshed.gateway.link.proto.LinkFailure;
 import io.gridshed.gateway.link.proto.LinkProfile;
 import io.gridshed.gateway.link.proto.LinkStatus;
 import io.gridshed.gateway.link.proto.LinkSync;
 import io.gridshed.gateway.link.proto.NodeBatch;
 import io.gridshed.gateway.link.proto.ProfilePage;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.server.rpc.ConnectorIdentity;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,12 +74,17 @@ class ConnectorHubTest implements LinkStream<NodeBatch> {
     }
 
     @Test
-    void countsAMemberThatHasChangedItsConnectorUntilItsVendorGroupChanges() {
+    void countsAMemberThatHasChangedItsConnectorUntilItIsTakenOutThere() {
         cell.log.setConnector(2, "bolt", ExpiryEnforcer.VENDOR, "g");
         assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
                 .isEqualTo(3);
 
-        cell.log.setConnector(2, "bolt", ExpiryEnforcer.VENDOR, "");
+        cell.log.setConnector(2, "bolt", ExpiryEnforcer.VENDOR, "h");
+        cell.log.setConnector(2, "", ExpiryEnforcer.DEVICE, "");
+        assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
+                .isEqualTo(3);
+
+        cell.log.setConnector(2, "acme", ExpiryEnforcer.VENDOR, "");
         assertThat(syncDevice(LinkStatus.newBuilder()).getCommand().getVendorGroupSize())
                 .isEqualTo(2);
     }
@@ -100,8 +110,37 @@ class ConnectorHubTest implements LinkStream<NodeBatch> {
 
         assertThat(listDevices().getDepartedProfilesList())
                 .singleElement()
-                .matches(profile -> profile.getDepartureMs() >= leaseEndMillis
-                        && profile.getMetering().equals("none"));
+                .matches(profile ->
+                        profile.getDepartureMs() >= leaseEndMillis && profile.getReadingsEndMs() < leaseEndMillis);
+    }
+
+    @Test
+    void takesOnlyEarlierReadingsFromAFormerConnector() {
+        cell.log.setConnector(0, "bolt", ExpiryEnforcer.VENDOR, "");
+        long endMillis = cell.log.getCommittedState().getLoggedTimeMillis() / 300_000 * 300_000;
+        assertThat(listDevices().getDepartedProfilesList())
+                .singleElement()
+                .matches(profile -> profile.getReadingsEndMs() >= endMillis);
+
+        assertThat(uploadDepartedReading(endMillis - 300_000).getUpload().getStoredCount())
+                .isEqualTo(1);
+        assertThat(uploadDepartedReading(endMillis).getFailure()).isEqualTo(LinkFailure.LINK_FAILURE_REFUSED);
+    }
+
+    @Test
+    void givesAFormerConnectorOnlyARelease() {
+        cell.log.setConnector(0, "bolt", ExpiryEnforcer.VENDOR, "");
+        cell.log.curtailAllDevices("E1");
+        var sync = DeviceRequest.newBuilder()
+                .setDeviceId("device-0")
+                .setSync(LinkSync.newBuilder().setIsPrimary(true));
+
+        assertThat(sendRequest(sync).getFailure()).isEqualTo(LinkFailure.LINK_FAILURE_REFUSED);
+        assertThat(sendRequest(sync.setHasDeparted(true))
+                        .getCurrent()
+                        .getCommand()
+                        .hasReleaseAtMs())
+                .isTrue();
     }
 
     @Test
@@ -201,6 +240,15 @@ class ConnectorHubTest implements LinkStream<NodeBatch> {
         return LinkStatus.newBuilder()
                 .setIsOptedOut(isOptedOut)
                 .setOptOutCounter(OptOutReports.toTimedCounter(timeMillis, isOptedOut));
+    }
+
+    private DeviceResponse uploadDepartedReading(long startMillis) {
+        ReadingChunk chunk = ReadingChunk.encodeAll(300, List.of(new Reading(startMillis, 10, 0, SequenceNumber.ZERO)))
+                .getFirst();
+        return sendRequest(DeviceRequest.newBuilder()
+                .setDeviceId("device-0")
+                .setHasDeparted(true)
+                .setReadingChunk(ByteString.copyFrom(chunk.getEncoded())));
     }
 
     private ProfilePage listDevices() {

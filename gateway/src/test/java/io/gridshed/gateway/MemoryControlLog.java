@@ -3,6 +3,7 @@ package io.gridshed.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.device.FormerGroups;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.OptOutReports;
@@ -133,6 +134,8 @@ final class MemoryControlLog {
         DeviceRecord device = committedState.getRegistry().getDeviceRecord(deviceIndex);
         appendChange(change -> change.setEnrollDevices(EnrollDevices.newBuilder()
                 .addDevices(device.toBuilder()
+                        .clearFormerGroups()
+                        .addAllFormerGroups(FormerGroups.deriveGroups(device, connector))
                         .setConnector(connector)
                         .setExpiryEnforcer(enforcer.ordinal())
                         .setVendorGroup(vendorGroup))));

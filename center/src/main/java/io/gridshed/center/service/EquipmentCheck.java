@@ -12,11 +12,13 @@ import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.server.region.proto.UnreleasedEquipment;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import io.gridshed.server.registry.EquipmentQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ import org.roaringbitmap.RoaringBitmap;
  * it or the lease has expired, also after the device has moved, was removed or has changed its connector.
  */
 record EquipmentCheck(ConnectorService connectors) {
-    /** For one message, and for one hold of the state's lock. */
+    /** For one hold of the state's lock. */
     private static final int MAX_PART_SIZE = 10_000;
 
     /** Returns {@code response} with each region pending that owes a release to equipment of its exemption. */
@@ -107,14 +109,15 @@ record EquipmentCheck(ConnectorService connectors) {
                         .add(index);
             }
         }
-        for (RoaringBitmap members : directory.listVendorGroups(equipment)) {
-            members.stream()
+        VendorGroups groups = directory.getVendorGroups();
+        for (var recipients : groups.groupRecipients(equipment).entrySet()) {
+            groups.findMembers(recipients.getKey()).stream()
                     .mapToObj(index -> listRecentRegions(directory.getOwnershipPeriods(index), minEndMillis))
                     .flatMap(List::stream)
                     .distinct()
                     .forEach(region -> devicesByRegion
                             .computeIfAbsent(region, _ -> new RoaringBitmap())
-                            .or(RoaringBitmap.and(members, equipment)));
+                            .or(recipients.getValue()));
         }
         return devicesByRegion;
     }
@@ -136,11 +139,9 @@ record EquipmentCheck(ConnectorService connectors) {
     private Optional<RoaringBitmap> fetchUnreleased(String region, RoaringBitmap devices, String eventId) {
         DeviceDirectory directory = getDirectory();
         var unreleased = new RoaringBitmap();
-        for (List<Integer> part : Iterables.partition(devices, MAX_PART_SIZE)) {
-            var request = UnreleasedEquipmentRequest.newBuilder()
-                    .addAllDeviceIds(Iterables.transform(part, directory::getDeviceId))
-                    .setEventId(eventId)
-                    .build();
+        for (UnreleasedEquipmentRequest request : new EquipmentQuery(
+                        directory.getVendorGroups(), directory::getDeviceId, eventId)
+                .createRequests(devices)) {
             UnreleasedEquipment answer = connectors
                     .callRegions(List.of(region), stub -> stub.findUnreleasedEquipment(request))
                     .get(region);

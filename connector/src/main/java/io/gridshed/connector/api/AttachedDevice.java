@@ -83,6 +83,9 @@ public interface AttachedDevice {
     /** Returns the device's durable registers after a merge with {@code additions}, which may be empty. */
     CompletableFuture<RegisterSet> mergeRegisters(RegisterSet additions);
 
+    /** Returns false once the attachment has ended, which is before the listener is told. */
+    boolean isAttached();
+
     /** Ends the attachment, without a call of the listener. */
     void detachDevice();
 }

@@ -9,7 +9,8 @@ import io.gridshed.protocol.message.MeteringKind;
  * @param vendorGroup the fixed group in which a vendor commands the device, or the empty string
  * @param keyGeneration that of the key which the device's attachment is valid for
  * @param departureMillis 0, unless the device has left the region or the connector. It then has a release, and from this region time on no
- *     curtailment or reading is the connector's. Its earlier readings are, unless {@code meteringKind} is none.
+ *     curtailment is the connector's.
+ * @param readingsEndMillis for a device that has left, the region time by which the connector's intervals end
  */
 public record DeviceProfile(
         String deviceId,
@@ -21,7 +22,8 @@ public record DeviceProfile(
         String vendorGroup,
         int keyGeneration,
         boolean hasComfortLimit,
-        long departureMillis) {
+        long departureMillis,
+        long readingsEndMillis) {
     public DeviceProfile(
             String deviceId,
             String region,
@@ -41,7 +43,13 @@ public record DeviceProfile(
                 vendorGroup,
                 keyGeneration,
                 /* hasComfortLimit= */ false,
-                /* departureMillis= */ 0);
+                /* departureMillis= */ 0,
+                /* readingsEndMillis= */ 0);
+    }
+
+    /** Returns whether the connector stores the reading of an interval that ends at {@code endMillis}. */
+    public boolean acceptsReading(long endMillis) {
+        return !hasDeparted() || endMillis <= readingsEndMillis;
     }
 
     public boolean hasDeparted() {

@@ -26,6 +26,9 @@ final class CloudDevice {
     /** Whether a request with an unknown outcome may have changed {@link #state} since it was listed. */
     boolean isStateStale;
 
+    /** A schedule that ends by this time is this region's: this process has sent it, or has asked the cell after it was listed. */
+    private long ownEndMillis;
+
     /** A curtailment with an unknown outcome, which the vendor may still process until a monotonic time. */
     record UncertainRequest(Schedule schedule, long untilMillis) {}
 
@@ -68,9 +71,19 @@ final class CloudDevice {
     Optional<Schedule> findOwnSchedule(long nowMillis) {
         return findSchedule(nowMillis)
                 .filter(schedule -> attachment != null
+                        && (!isRemoved || schedule.endMillis() <= ownEndMillis)
                         && (!attachment.getProfile().hasDeparted()
                                 || schedule.endMillis()
                                         <= attachment.getProfile().departureMillis()));
+    }
+
+    /** Returns the schedule if it may be that of a region to which the device has moved, unknown to this process. */
+    Optional<Schedule> findUnverifiedSchedule(long nowMillis) {
+        return findOwnSchedule(nowMillis).filter(schedule -> schedule.endMillis() > ownEndMillis);
+    }
+
+    void recordOwnSchedule(Schedule schedule) {
+        ownEndMillis = Math.max(ownEndMillis, schedule.endMillis());
     }
 
     /** @param exclusion why the device's unit cannot be commanded, or the empty string */

@@ -203,6 +203,8 @@ final class CommandReconciler implements DeviceListener {
         List<CloudDevice> devices =
                 units.stream().flatMap(unit -> unit.members.stream()).toList();
 
+        Optional.ofNullable(correction.schedule())
+                .ifPresent(schedule -> devices.forEach(device -> device.recordOwnSchedule(schedule)));
         try {
             vendor.sendCommand(new BatchCommand(
                     units.stream().map(CommandUnit::toTarget).toList(),
@@ -244,14 +246,42 @@ final class CommandReconciler implements DeviceListener {
             var _ = Directives.tryRefresh(link, units.stream().flatMap(CommandUnit::streamAttachments));
         }
         long regionMillis = link.findRegionTime().orElseThrow().lowerMillis();
+        List<CommandUnit> unverified = correction.schedule() != null
+                ? List.of()
+                : units.stream()
+                        .filter(unit -> unit.members.stream()
+                                .anyMatch(member -> member.findUnverifiedSchedule(regionMillis)
+                                        .isPresent()))
+                        .toList();
+        verifySchedules(unverified, regionMillis);
         Function<AttachedDevice, Optional<Directive>> findDirective =
                 correction.schedule() == null ? AttachedDevice::findLastDirective : AttachedDevice::findDirective;
         List<CommandUnit> current = new ArrayList<>();
         for (CommandUnit unit : units) {
-            (unit.findCorrection(findDirective, regionMillis).equals(Optional.of(correction)) ? current : deferredUnits)
+            (!unverified.contains(unit)
+                                    && unit.findCorrection(findDirective, regionMillis)
+                                            .equals(Optional.of(correction))
+                            ? current
+                            : deferredUnits)
                     .add(unit);
         }
         return current;
+    }
+
+    /** Lets the link end the attachments of devices that have moved. Without the cell, a release is the safe side. */
+    private void verifySchedules(List<CommandUnit> units, long regionMillis) throws InterruptedException {
+        if (units.isEmpty()) {
+            return;
+        }
+        var _ = Directives.tryReadDirectives(
+                link, units.stream().flatMap(CommandUnit::streamAttachments).toList());
+        for (CommandUnit unit : units) {
+            for (CloudDevice member : unit.members) {
+                if (member.attachment != null && member.attachment.isAttached()) {
+                    member.findUnverifiedSchedule(regionMillis).ifPresent(member::recordOwnSchedule);
+                }
+            }
+        }
     }
 
     private void setVendorReachable(boolean isReachable) {

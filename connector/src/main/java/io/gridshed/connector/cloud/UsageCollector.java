@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.CellLink;
+import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.TimeBounds;
 import io.gridshed.connector.cloud.VendorApi.UsageQuery;
 import io.gridshed.connector.cloud.VendorApi.UsageRange;
@@ -58,7 +59,9 @@ final class UsageCollector {
     }
 
     synchronized void addDevice(AttachedDevice attachment) {
-        if (attachment.getProfile().meteringKind() != MeteringKind.NONE) {
+        DeviceProfile profile = attachment.getProfile();
+        if (profile.meteringKind() != MeteringKind.NONE
+                && (!profile.hasDeparted() || profile.readingsEndMillis() > 0)) {
             dueCursors.add(cursors.computeIfAbsent(attachment, _ -> new UsageCursor(attachment, intervalMillis)));
         }
     }

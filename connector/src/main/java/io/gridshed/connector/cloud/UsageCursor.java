@@ -67,7 +67,11 @@ final class UsageCursor {
         if (newestMillis <= oldestMillis) {
             return OptionalLong.of(oldestMillis);
         }
-        RangeSet<Long> gaps = storedPeriods.complement().subRangeSet(Range.closedOpen(oldestMillis, newestMillis));
+        // The periods after a change of connector are the new one's.
+        long endMillis = attachment.getProfile().hasDeparted()
+                ? Math.clamp(roundDown(attachment.getProfile().readingsEndMillis()), oldestMillis, newestMillis)
+                : newestMillis;
+        RangeSet<Long> gaps = storedPeriods.complement().subRangeSet(Range.closedOpen(oldestMillis, endMillis));
         if (!gaps.isEmpty()
                 && nowMillis - gapQueryMillis
                         >= Math.min(
@@ -76,7 +80,7 @@ final class UsageCursor {
             return OptionalLong.of(gaps.span().lowerEndpoint());
         }
         // The newest stored interval is requested again, because after a restart it is the device's power.
-        return newestMillis >= getDepartureMillis()
+        return !attachment.getProfile().acceptsReading(newestMillis + intervalMillis)
                 ? OptionalLong.empty()
                 : OptionalLong.of(newestMillis - intervalMillis);
     }
@@ -86,7 +90,7 @@ final class UsageCursor {
         boolean isGapQuery = !storedPeriods.contains(startMillis);
         List<Reading> added = readings.stream()
                 .filter(reading -> reading.intervalStartMillis() >= startMillis
-                        && reading.intervalStartMillis() < getDepartureMillis()
+                        && attachment.getProfile().acceptsReading(reading.intervalStartMillis() + intervalMillis)
                         && !storedPeriods.contains(reading.intervalStartMillis()))
                 .toList();
         RangeSet<Long> periods = ImmutableRangeSet.unionOf(added.stream()
@@ -106,10 +110,6 @@ final class UsageCursor {
             storedPeriods.remove(Range.lessThan(roundDown(nowMillis) - MAX_BACKLOG.toMillis()));
             gapQueryMillis = isGapQuery ? nowMillis : gapQueryMillis;
         });
-    }
-
-    private long getDepartureMillis() {
-        return attachment.getProfile().hasDeparted() ? attachment.getProfile().departureMillis() : Long.MAX_VALUE;
     }
 
     private long roundDown(long timeMillis) {

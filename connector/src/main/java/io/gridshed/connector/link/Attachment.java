@@ -164,7 +164,10 @@ abstract class Attachment {
     }
 
     private DeviceRequest.Builder createRequest() {
-        return DeviceRequest.newBuilder().setDeviceId(profile.deviceId()).setKeyGeneration(profile.keyGeneration());
+        return DeviceRequest.newBuilder()
+                .setDeviceId(profile.deviceId())
+                .setKeyGeneration(profile.keyGeneration())
+                .setHasDeparted(profile.hasDeparted());
     }
 
     private void handleSyncAnswer(LinkRequest.Answer answer) {

@@ -54,7 +54,8 @@ final class EnrollmentPoller {
                 profile.getVendorGroup(),
                 profile.getKeyGeneration(),
                 profile.getHasComfortLimit(),
-                profile.getDepartureMs());
+                profile.getDepartureMs(),
+                profile.getReadingsEndMs());
     }
 
     void addConsumer(Consumer<DeviceProfile> consumer) {

@@ -206,6 +206,11 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     }
 
     @Override
+    public boolean isAttached() {
+        return !isEnded();
+    }
+
+    @Override
     public void detachDevice() {
         context.thread().submitTask(() -> {
             endAttachment();
@@ -247,7 +252,10 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     @Override
     void handleState(CurrentState current, long requestSentMillis) {
         LinkCommand command = current.getCommand();
-        if (hasVendorGroupChanged(command)) {
+        if (hasVendorGroupChanged(command)
+                || (!hasConnection
+                        && !profile.hasDeparted()
+                        && !current.getDestinationRegion().isEmpty())) {
             // The removal starts a sweep, which announces the new profile.
             removeAttachment(/* isRefused= */ false);
             return;

@@ -8,7 +8,6 @@ import com.google.common.primitives.Ints;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.connector.api.CellUnavailableException;
 import io.gridshed.connector.api.DeviceProfile;
-import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.server.openadr.Messages.Interval;
@@ -154,18 +153,18 @@ record VenReports(VenResources resources, int intervalMillis) {
                 .ifPresent(value -> values.powerWatts().put(middleMillis, toBaseUnits(value)));
     }
 
-    private static CompletableFuture<Void> applyValues(Values values, long nowMillis) {
+    private CompletableFuture<Void> applyValues(Values values, long nowMillis) {
         VenResource resource = values.resource();
         values.states().forEach((timeMillis, state) -> resource.recordState(state, timeMillis));
         Optional.ofNullable(values.powerWatts().lastEntry())
                 .ifPresent(power -> resource.recordPower(power.getValue(), power.getKey(), nowMillis));
         DeviceProfile profile = resource.attachment.getProfile();
-        // Another region or connector takes the readings of a device that has left and has no meter here.
-        CompletableFuture<Void> stored =
-                values.readings().isEmpty() || (profile.hasDeparted() && profile.meteringKind() == MeteringKind.NONE)
-                        ? CompletableFuture.completedFuture(null)
-                        : resource.attachment.storeReadings(
-                                List.copyOf(values.readings().values()));
+        List<Reading> readings = values.readings().values().stream()
+                .filter(reading -> profile.acceptsReading(reading.intervalStartMillis() + intervalMillis))
+                .toList();
+        CompletableFuture<Void> stored = readings.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : resource.attachment.storeReadings(readings);
         return values.states().descendingMap().entrySet().stream()
                 .filter(state -> !state.getValue().contains("ERROR") && !profile.hasDeparted())
                 .findFirst()

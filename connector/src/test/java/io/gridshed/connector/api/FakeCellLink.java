@@ -18,6 +18,9 @@ public final class FakeCellLink implements CellLink {
 
     public volatile boolean hasListedEnrollments = true;
 
+    /** Applies what only a read barrier shows. */
+    public volatile Runnable refreshListener = () -> {};
+
     private final LongSupplier regionClock;
     private final Map<String, FakeDevice> devices = new ConcurrentHashMap<>();
     private final List<Consumer<DeviceProfile>> subscribers = new CopyOnWriteArrayList<>();
@@ -74,6 +77,7 @@ public final class FakeCellLink implements CellLink {
 
     @Override
     public CompletableFuture<Void> refreshDirectives(Collection<AttachedDevice> attachedDevices) {
+        refreshListener.run();
         return answerRequest(() -> null);
     }
 

@@ -29,6 +29,7 @@ public final class FakeDevice implements AttachedDevice {
     private final String password;
     private volatile Directive directive = Directive.createRelease(new SequenceNumber(1, 1), "");
     private volatile DeviceListener listener;
+    private volatile boolean isRemoved;
     private long optOutMillis;
 
     FakeDevice(FakeCellLink link, DeviceProfile profile, String password) {
@@ -43,12 +44,18 @@ public final class FakeDevice implements AttachedDevice {
     }
 
     public void removeDevice() {
+        isRemoved = true;
         directive = Directive.createRelease(directive.sequenceNumber(), "");
         listener.handleRemoval(this);
     }
 
     public void requestHandover() {
         listener.handleHandover(this);
+    }
+
+    @Override
+    public boolean isAttached() {
+        return !isRemoved;
     }
 
     @Override

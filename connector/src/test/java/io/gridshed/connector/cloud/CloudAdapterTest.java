@@ -295,6 +295,21 @@ class CloudAdapterTest {
         assertThat(vendor.getSchedule("d0")).isEqualTo(isReleased ? null : schedule);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesAScheduleThatItHasNotSentOnlyIfTheDeviceIsStillItsOwn(boolean hasMoved) {
+        enrollDevices(1, null);
+        if (hasMoved) {
+            link.refreshListener = devices.getFirst()::removeDevice;
+        }
+        var schedule = new Schedule("E2", ACTION, ComfortLimit.APPLIANCE_DEFAULT, 0, ORIGIN_MILLIS + 600_000);
+
+        vendor.putState(new DeviceState("d0", null, true, false, schedule, true));
+        runFor(10);
+
+        assertThat(vendor.getSchedule("d0")).isEqualTo(hasMoved ? schedule : null);
+    }
+
     @Test
     void copiesTheUsageOfARemovedDeviceUpToItsRemoval() {
         FakeDevice removed = enrollDepartedDevice(ORIGIN_MILLIS - 300_000);
@@ -466,7 +481,17 @@ class CloudAdapterTest {
 
     private FakeDevice enrollDepartedDevice(long departureMillis) {
         var profile = new DeviceProfile(
-                "d0", "north", DeviceType.THERMOSTAT, 3000, MeteringKind.RUNTIME, 900, "", 0, false, departureMillis);
+                "d0",
+                "north",
+                DeviceType.THERMOSTAT,
+                3000,
+                MeteringKind.RUNTIME,
+                900,
+                "",
+                0,
+                false,
+                departureMillis,
+                departureMillis);
         FakeDevice device = link.enrollDevice(profile, "");
         commands.attachDevice(profile);
         return device;

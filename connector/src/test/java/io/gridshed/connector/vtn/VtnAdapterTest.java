@@ -384,6 +384,7 @@ class VtnAdapterTest {
                 vendorGroup,
                 0,
                 hasComfortLimit,
+                departureMillis,
                 departureMillis);
     }
 

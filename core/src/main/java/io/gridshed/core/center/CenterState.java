@@ -265,6 +265,7 @@ public final class CenterState {
     private void convertVersion5() {
         ledger.convertVersion5();
         resources.convertVersion5();
+        enrollment.convertVersion5(getRestrictions()::filterRestrictedDevices);
         formerRegions.shareVendorGroups("", RoaringBitmap.bitmapOfRange(0, directory.getDeviceCount()));
     }
 

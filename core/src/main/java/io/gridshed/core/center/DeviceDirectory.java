@@ -1,7 +1,6 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.gridshed.core.center.proto.DeviceGroup;
@@ -21,6 +20,7 @@ import io.gridshed.core.device.OwnershipTable;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.device.ScopeRecords;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.EventScopes;
@@ -171,10 +171,8 @@ public final class DeviceDirectory {
                 table.filterByFlag(DeviceField.FORMER_CONNECTOR, devices, /* isSet= */ true));
     }
 
-    /** Returns the members of each vendor's group that has one of {@code devices}, removed ones included. */
-    public List<RoaringBitmap> listVendorGroups(RoaringBitmap devices) {
-        return Lists.transform(
-                records.listVendorGroups(devices), part -> records.getUnits().findGroupDevices(part.first()));
+    public VendorGroups getVendorGroups() {
+        return records.getVendorGroups();
     }
 
     public String getHomeId(int index) {
@@ -374,6 +372,8 @@ public final class DeviceDirectory {
     void restorePage(SnapshotPart page) {
         if (page.hasIdPage()) {
             table.restoreIdPage(page.getIdPage());
+        } else if (page.hasFormerGroups()) {
+            table.getFormerGroups().restoreGroups(page.getFormerGroups());
         } else if (page.hasOwnershipGroup()) {
             table.getOwnershipTable().restoreGroup(page.getOwnershipGroup());
         } else {

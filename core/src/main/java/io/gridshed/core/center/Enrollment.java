@@ -4,7 +4,9 @@ import static io.gridshed.protocol.credential.DeviceKeyDeriver.MAX_REGION_COUNT;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.DeviceOwnership;
@@ -12,10 +14,13 @@ import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.VendorGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Enrolls and updates devices. */
@@ -62,7 +67,8 @@ final class Enrollment {
             int index = directory.findDeviceIndex(device.getDeviceId());
             String finalRegion = directory.getFinalRegion(index);
             DeviceRecord earlier = directory.getRecord(index);
-            DeviceRecord merged = retainFields(device, earlier, batch.getRetainedFieldsList());
+            DeviceRecord merged = formerRegions.deriveFormerGroups(
+                    earlier, retainFields(device, earlier, batch.getRetainedFieldsList()));
             if ((!finalRegion.isEmpty() && !finalRegion.equals(region))
                     || hasEmptyComfortRange(merged)
                     || retainsLimitOfOtherType(earlier, merged, batch)) {
@@ -101,6 +107,37 @@ final class Enrollment {
                 : Decisions.refuseAsConflict(
                         "During the import, another request gave these devices another region or a conflicting limit: "
                                 + Decisions.listIds(skippedIds));
+    }
+
+    /**
+     * Version 5 has no former groups, but let a restricted device exclude every connector's group of its name. Such a device may have
+     * left any of them, so they become its former groups.
+     *
+     * @param filterRestricted returns those of its argument's devices that a restriction covers
+     */
+    void convertVersion5(UnaryOperator<RoaringBitmap> filterRestricted) {
+        var groups =
+                directory.getVendorGroups().groupRecipients(RoaringBitmap.bitmapOfRange(0, directory.getDeviceCount()));
+        ListMultimap<String, VendorGroup> groupsByName = Multimaps.index(groups.keySet(), VendorGroup::getName);
+        Map<String, RoaringBitmap> changedByRegion = new TreeMap<>();
+        groups.forEach((group, members) -> {
+            List<VendorGroup> others = groupsByName.get(group.getName()).stream()
+                    .filter(other -> !other.equals(group))
+                    .toList();
+            for (int index : others.isEmpty() ? new RoaringBitmap() : filterRestricted.apply(members)) {
+                directory.updateAttributes(
+                        index,
+                        directory.getRecord(index).toBuilder()
+                                .addAllFormerGroups(others)
+                                .build());
+                if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
+                    changedByRegion
+                            .computeIfAbsent(directory.getRegion(index), _ -> new RoaringBitmap())
+                            .add(index);
+                }
+            }
+        });
+        changedByRegion.forEach((region, devices) -> outbox.addEnrollment(region, "", devices));
     }
 
     private static DeviceRecord retainFields(DeviceRecord imported, DeviceRecord enrolled, List<Integer> fieldNumbers) {

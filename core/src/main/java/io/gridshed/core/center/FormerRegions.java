@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.device.FormerGroups;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.VendorGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +76,7 @@ final class FormerRegions {
     }
 
     /**
-     * Tells each region with a member of a vendor's group of {@code devices} of the members elsewhere, which its commands would reach too.
+     * Tells each region with a recipient of a vendor's group of {@code devices} of those elsewhere, which its commands would reach too.
      * Call it before a region gets a member, so that it never takes a part of a group for the whole.
      */
     void shareVendorGroups(String requestId, RoaringBitmap devices) {
@@ -81,7 +84,9 @@ final class FormerRegions {
             return;
         }
         Map<String, RoaringBitmap> foreignByRegion = new TreeMap<>();
-        for (RoaringBitmap members : directory.listVendorGroups(devices)) {
+        VendorGroups groups = directory.getVendorGroups();
+        for (VendorGroup group : groups.groupRecipients(devices).keySet()) {
+            RoaringBitmap members = groups.findRecipients(group);
             members.stream()
                     .filter(index -> directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED)
                     .mapToObj(directory::getRegion)
@@ -102,10 +107,17 @@ final class FormerRegions {
 
     /** Returns whether a former region needs {@code updated}, because it counts the device among the members of a vendor's group. */
     boolean changesVendorGroup(DeviceRecord earlier, DeviceRecord updated) {
-        return !version.isVersion5()
-                && (!earlier.getVendorGroup().equals(updated.getVendorGroup())
-                        || (!updated.getVendorGroup().isEmpty()
-                                && !earlier.getConnector().equals(updated.getConnector())));
+        return !version.isVersion5() && VendorGroups.haveDifferentGroups(earlier, updated);
+    }
+
+    /** Returns {@code imported} with the groups of the connectors that the device has left. */
+    DeviceRecord deriveFormerGroups(DeviceRecord earlier, DeviceRecord imported) {
+        return version.isVersion5()
+                ? imported
+                : imported.toBuilder()
+                        .clearFormerGroups()
+                        .addAllFormerGroups(FormerGroups.deriveGroups(earlier, imported.getConnector()))
+                        .build();
     }
 
     List<DeviceGroup> listDepartedDevices() {

@@ -47,5 +47,9 @@ public enum DeviceField {
     /** 1 plus the label of the last connector for equipment that the device has left, or 0. */
     FORMER_CONNECTOR,
     /** Until when the equipment may hold a curtailment from a former connector, in unsigned seconds since the Unix epoch, or 0. */
-    FORMER_LEASE_END_SECONDS
+    FORMER_LEASE_END_SECONDS,
+    /** When this region, as the owner, took the device from {@link #FORMER_CONNECTOR}, in the same unit, or 0. */
+    CONNECTOR_CHANGE_SECONDS,
+    /** When this region last learned of a change of the device's present or former groups, in the same unit, or 0. */
+    GROUP_CHANGE_SECONDS
 }

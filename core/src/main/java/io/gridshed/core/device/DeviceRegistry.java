@@ -109,6 +109,14 @@ public interface DeviceRegistry {
     /** Returns until when the equipment may hold a curtailment from a former connector. No other connector can confirm its release. */
     long getFormerLeaseEndMillis(int deviceIndex);
 
+    /** Returns when the device left {@link #getFormerConnector} in this region, or 0. */
+    long getConnectorChangeMillis(int deviceIndex);
+
+    /** Returns when this region last learned that the device has joined or left a vendor's group, or 0. */
+    long getGroupChangeMillis(int deviceIndex);
+
+    VendorGroups getVendorGroups();
+
     /** Returns the members among {@code devices} of each vendor's group, in an order that is the same on every node. */
     List<RoaringBitmap> listVendorGroups(RoaringBitmap devices);
 

@@ -47,6 +47,7 @@ public final class DeviceTable {
             Arrays.stream(DeviceField.values()).map(_ -> new IntColumn()).toArray(IntColumn[]::new);
     private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
     private final OwnershipTable ownershipTable = new OwnershipTable();
+    private final FormerGroups formerGroups = new FormerGroups();
     private final Map<DeviceField, LabelIndex> labelIndexes = new EnumMap<>(Map.of(
             DeviceField.SUBSTATION,
             new LabelIndex(),
@@ -79,6 +80,10 @@ public final class DeviceTable {
 
     public OwnershipTable getOwnershipTable() {
         return ownershipTable;
+    }
+
+    public FormerGroups getFormerGroups() {
+        return formerGroups;
     }
 
     public ScopeRecords getScopeRecords() {
@@ -250,6 +255,9 @@ public final class DeviceTable {
         for (int position = 0, newCount = 0; position < indexes.length; position++) {
             if (indexes[position] == firstIndex + newCount) {
                 positions[newCount++] = position;
+                if (!records.listFormerGroups(position).isEmpty()) {
+                    formerGroups.setGroups(indexes[position], records.listFormerGroups(position));
+                }
             } else {
                 knownRecords.add(records.get(position));
             }
@@ -296,6 +304,8 @@ public final class DeviceTable {
         if (leavesEquipmentConnector(deviceIndex, device)) {
             setValue(DeviceField.FORMER_CONNECTOR, deviceIndex, getValue(DeviceField.CONNECTOR, deviceIndex));
         }
+        // A concurrent reader must find the device among the recipients of the group that it leaves.
+        formerGroups.setGroups(deviceIndex, device.getFormerGroupsList());
         setName(DeviceField.CONNECTOR, deviceIndex, device.getConnector());
         setName(DeviceField.VENDOR_GROUP, deviceIndex, device.getVendorGroup());
         setValue(DeviceField.EXPIRY_ENFORCER, deviceIndex, device.getExpiryEnforcer());
@@ -359,6 +369,11 @@ public final class DeviceTable {
                         .captureGroups()
                         .map(group -> SnapshotPart.newBuilder()
                                 .setOwnershipGroup(group)
+                                .build()),
+                formerGroups
+                        .captureGroups()
+                        .map(groups -> SnapshotPart.newBuilder()
+                                .setFormerGroups(groups)
                                 .build()),
                 ImmutableSortedMap.copyOf(ownerships).values().stream()
                         .map(ownership -> SnapshotPart.newBuilder()

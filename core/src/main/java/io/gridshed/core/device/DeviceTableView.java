@@ -172,7 +172,22 @@ public final class DeviceTableView implements DeviceRegistry {
 
     @Override
     public long getFormerLeaseEndMillis(int deviceIndex) {
-        return 1000 * Integer.toUnsignedLong(getValue(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex));
+        return getTimeMillis(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex);
+    }
+
+    @Override
+    public long getConnectorChangeMillis(int deviceIndex) {
+        return getTimeMillis(DeviceField.CONNECTOR_CHANGE_SECONDS, deviceIndex);
+    }
+
+    @Override
+    public long getGroupChangeMillis(int deviceIndex) {
+        return getTimeMillis(DeviceField.GROUP_CHANGE_SECONDS, deviceIndex);
+    }
+
+    @Override
+    public VendorGroups getVendorGroups() {
+        return new VendorGroups(table.get());
     }
 
     @Override
@@ -218,6 +233,7 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setProgram(getProgram(deviceIndex))
                 .setConnector(getConnector(deviceIndex))
                 .setVendorGroup(getVendorGroup(deviceIndex))
+                .addAllFormerGroups(table.get().getFormerGroups().listGroups(deviceIndex))
                 .setExpiryEnforcer(getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex))
                 .setComfortMinimumTenths(comfortLimit.minimumTenths())
                 .setComfortMaximumTenths(comfortLimit.maximumTenths())
@@ -260,6 +276,10 @@ public final class DeviceTableView implements DeviceRegistry {
     public RoaringBitmap findLabelledDevices(EventSpec spec) {
         DeviceTable devices = table.get();
         return devices.getScopeRecords().findDevices(spec, devices);
+    }
+
+    private long getTimeMillis(DeviceField field, int deviceIndex) {
+        return 1000 * Integer.toUnsignedLong(getValue(field, deviceIndex));
     }
 
     private int getValue(DeviceField field, int deviceIndex) {

@@ -26,6 +26,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.VendorGroup;
 import io.gridshed.protocol.message.ComfortLimit;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
@@ -42,11 +43,15 @@ import java.util.Map;
  * <p>A record is a mask of the values that differ from those of the record before, these values, and then its device and home
  * identifiers. All numbers are varints. An identifier is the length of the prefix that it shares with the one before, the length
  * of the rest, and the rest in UTF-8. The value of a label is its position among the list's distinct labels, and its first use
- * is followed by its text, encoded as an identifier. Label 0 is the empty string.
+ * is followed by its text, encoded as an identifier. Label 0 is the empty string. The mask's bit after those of the values
+ * means that the record ends with the number of its former groups, and the connector and name of each, encoded as labels' texts.
  */
 public final class PackedRecords {
     /** The varints of the mask and the values, and seven identifiers. */
     private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 7 * (2 + DeviceIdTable.MAX_ID_BYTES);
+
+    private static final int MAX_GROUP_BYTES = 5 + 2 * (2 + DeviceIdTable.MAX_ID_BYTES);
+    private static final int FORMER_GROUPS_BIT = 1 << VALUE_COUNT;
 
     private PackedRecords() {}
 
@@ -85,7 +90,8 @@ public final class PackedRecords {
             writeRecord(
                     mask,
                     record.getDeviceId().getBytes(UTF_8),
-                    record.getHomeId().getBytes(UTF_8));
+                    record.getHomeId().getBytes(UTF_8),
+                    record.getFormerGroupsList());
         }
 
         /** Adds the record of a device without creating it. All calls must pass the same {@code table}. */
@@ -108,14 +114,17 @@ public final class PackedRecords {
                     table.getDeviceIds().getIdBytes(deviceIndex),
                     home == 0
                             ? new byte[0]
-                            : table.getNameTable(DeviceField.HOME).getIdBytes(home - 1));
+                            : table.getNameTable(DeviceField.HOME).getIdBytes(home - 1),
+                    table.getFormerGroups().listGroups(deviceIndex));
         }
 
-        private void writeRecord(int changeMask, byte[] deviceId, byte[] homeId) {
-            if (output.remaining() < MAX_RECORD_BYTES) {
-                output = ByteBuffer.allocate(2 * output.capacity()).put(output.flip());
+        private void writeRecord(int changeMask, byte[] deviceId, byte[] homeId, List<VendorGroup> formerGroups) {
+            int maxByteCount = MAX_RECORD_BYTES + formerGroups.size() * MAX_GROUP_BYTES;
+            if (output.remaining() < maxByteCount) {
+                output = ByteBuffer.allocate(2 * output.capacity() + maxByteCount)
+                        .put(output.flip());
             }
-            writeVarint(output, changeMask);
+            writeVarint(output, formerGroups.isEmpty() ? changeMask : changeMask | FORMER_GROUPS_BIT);
             for (int mask = changeMask; mask != 0; mask &= mask - 1) {
                 int field = Integer.numberOfTrailingZeros(mask);
                 writeVarint(output, values[field]);
@@ -125,6 +134,13 @@ public final class PackedRecords {
             }
             deviceIds.writeId(output, deviceId);
             homeIds.writeId(output, homeId);
+            if (!formerGroups.isEmpty()) {
+                writeVarint(output, formerGroups.size());
+                for (VendorGroup group : formerGroups) {
+                    labelTexts.writeId(output, group.getConnector().getBytes(UTF_8));
+                    labelTexts.writeId(output, group.getName().getBytes(UTF_8));
+                }
+            }
             recordCount++;
         }
 
@@ -176,10 +192,14 @@ public final class PackedRecords {
         var labelTexts = new PrefixCodec();
         try {
             while (!input.isAtEnd()) {
-                readValues(input, values, records.labels, labelTexts);
+                int mask = input.readRawVarint32();
+                readValues(input, mask & ~FORMER_GROUPS_BIT, values, records.labels, labelTexts);
                 records.addValues(values);
                 deviceIds.readId(input, records.deviceIds);
                 homeIds.readId(input, records.homeIds);
+                if ((mask & FORMER_GROUPS_BIT) != 0) {
+                    records.formerGroups.put(records.size() - 1, readGroups(input, labelTexts));
+                }
             }
         } catch (IOException | IndexOutOfBoundsException e) {
             throw new IllegalArgumentException(
@@ -188,9 +208,21 @@ public final class PackedRecords {
         return records;
     }
 
-    private static void readValues(CodedInputStream input, int[] values, IdBuffer labels, PrefixCodec labelTexts)
+    private static List<VendorGroup> readGroups(CodedInputStream input, PrefixCodec labelTexts) throws IOException {
+        List<VendorGroup> groups = new ArrayList<>();
+        for (int remainingCount = input.readRawVarint32(); remainingCount > 0; remainingCount--) {
+            var texts = new IdBuffer();
+            labelTexts.readId(input, texts);
+            labelTexts.readId(input, texts);
+            groups.add(VendorGroups.createGroup(texts.getId(0), texts.getId(1)));
+        }
+        return groups;
+    }
+
+    private static void readValues(
+            CodedInputStream input, int changeMask, int[] values, IdBuffer labels, PrefixCodec labelTexts)
             throws IOException {
-        for (int mask = input.readRawVarint32(); mask != 0; mask &= mask - 1) {
+        for (int mask = changeMask; mask != 0; mask &= mask - 1) {
             int field = Integer.numberOfTrailingZeros(mask);
             values[field] = input.readRawVarint32();
             if (isLabel(field) && checkElementIndex(values[field], labels.getCount() + 1) == labels.getCount()) {

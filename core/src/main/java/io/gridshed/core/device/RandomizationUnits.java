@@ -3,7 +3,6 @@ package io.gridshed.core.device;
 import io.gridshed.core.format.Bitmaps;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -54,35 +53,20 @@ public final class RandomizationUnits {
 
     /** Returns a new bitmap of a device and the others that have its group, owned or not. */
     public RoaringBitmap findGroupDevices(int deviceIndex) {
-        return filterByGroupName(deviceIndex, member -> getNamespace(member) == getNamespace(deviceIndex));
-    }
-
-    /**
-     * Returns a new bitmap of the devices that a command of the device's group may reach: {@link #findGroupDevices}, and those with its
-     * {@code vendor_group} that have left its connector, since the vendor may still have them in the group.
-     */
-    public RoaringBitmap findCommandRecipients(int deviceIndex) {
-        int namespace = getNamespace(deviceIndex);
-        return filterByGroupName(
-                deviceIndex,
-                member -> getNamespace(member) == namespace
-                        || (namespace != 0 && table.getValue(DeviceField.FORMER_CONNECTOR, member) == namespace));
+        RoaringBitmap members = Bitmaps.filterBitmap(
+                table.findLabelledDevices(
+                        DeviceField.VENDOR_GROUP, List.of(table.getName(DeviceField.VENDOR_GROUP, deviceIndex))),
+                member -> getNamespace(member) == getNamespace(deviceIndex));
+        members.add(deviceIndex);
+        return members;
     }
 
     /** Returns a new bitmap of the units that have a member in {@code devices}, and whose command may reach a device outside the unit. */
     public RoaringBitmap findDividedUnits(RoaringBitmap devices) {
+        var groups = new VendorGroups(table);
         return filterUnits(
                 table.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices),
-                members -> !members.contains(findCommandRecipients(members.first())));
-    }
-
-    private RoaringBitmap filterByGroupName(int deviceIndex, IntPredicate filter) {
-        RoaringBitmap members = Bitmaps.filterBitmap(
-                table.findLabelledDevices(
-                        DeviceField.VENDOR_GROUP, List.of(table.getName(DeviceField.VENDOR_GROUP, deviceIndex))),
-                filter);
-        members.add(deviceIndex);
-        return members;
+                members -> !members.contains(groups.findRecipients(groups.getGroup(members.first()))));
     }
 
     /** Divides the grouped ones of {@code devices} by their groups. */

@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkElementIndex;
 
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.VendorGroup;
 import io.gridshed.protocol.message.ComfortLimit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,6 +67,9 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
     /** By value, and then by record. */
     final int[][] values = new int[VALUE_COUNT][1];
 
+    /** By position, for the few records that have any. */
+    final Int2ObjectMap<List<VendorGroup>> formerGroups = new Int2ObjectOpenHashMap<>();
+
     RecordColumns() {
         labels.addId("");
     }
@@ -107,10 +113,15 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
                 .setExactIdMask(values[EXACT_ID_MASK][position])
                 .setConnector(getLabel(values[CONNECTOR][position]))
                 .setVendorGroup(getLabel(values[VENDOR_GROUP][position]))
+                .addAllFormerGroups(listFormerGroups(position))
                 .setExpiryEnforcer(values[EXPIRY_ENFORCER][position])
                 .setKeyGeneration(values[KEY_GENERATION][position])
                 .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN][position] != 0)
                 .build();
+    }
+
+    List<VendorGroup> listFormerGroups(int position) {
+        return formerGroups.getOrDefault(position, List.of());
     }
 
     /** Streams the records that have the lowest or highest of a value or of the device identifier's length, for a check of ranges. */

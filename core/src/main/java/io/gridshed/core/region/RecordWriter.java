@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.EarlierRecords;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EarlierRecord;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,21 @@ final class RecordWriter {
             long endMillis = data.periods
                     .getLastEndsMillis(RoaringBitmap.bitmapOf(deviceIndex))
                     .get(deviceIndex);
-            data.devices.raiseValue(
-                    DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex, (int) Math.ceilDiv(endMillis, 1000));
+            data.devices.raiseValue(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex, toSeconds(endMillis));
+            data.devices.setValue(
+                    DeviceField.CONNECTOR_CHANGE_SECONDS,
+                    deviceIndex,
+                    data.registry.isOwned(deviceIndex) ? toSeconds(context.timeMillis()) : 0);
+        }
+        if (!data.version.isVersion5()
+                && VendorGroups.haveDifferentGroups(data.registry.getDeviceRecord(deviceIndex), record)) {
+            data.devices.setValue(DeviceField.GROUP_CHANGE_SECONDS, deviceIndex, toSeconds(context.timeMillis()));
         }
         data.devices.setRecord(deviceIndex, record);
+    }
+
+    private static int toSeconds(long timeMillis) {
+        return (int) Math.ceilDiv(timeMillis, 1000);
     }
 
     private void saveRecord(int deviceIndex, DeviceRecord earlier, DeviceRecord record) {

@@ -43,6 +43,7 @@ final class CenterFixture {
 
     CenterState state = new CenterState(new ResultVersionChains());
     long nowMillis = START_MILLIS;
+    int formatVersion = CenterState.FORMAT.currentVersion();
     private final Map<String, RegionStateMachine> cells = new HashMap<>();
     private int requestCount;
 
@@ -93,7 +94,7 @@ final class CenterFixture {
     }
 
     byte[] applyEntry(CenterEntry.Builder entry) {
-        byte[] result = state.applyEntry(entry.setFormatVersion(CenterState.FORMAT.currentVersion())
+        byte[] result = state.applyEntry(entry.setFormatVersion(formatVersion)
                 .setTimeMillis(nowMillis)
                 .addAllRegions(REGIONS)
                 .build());

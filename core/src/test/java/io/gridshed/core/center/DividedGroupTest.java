@@ -7,7 +7,9 @@ import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,6 +36,43 @@ class DividedGroupTest {
         }
 
         assertThat(listKnownMembers("south", "d0")).containsExactlyInAnyOrder("d0", "d1", "d2");
+    }
+
+    @Test
+    void keepsAMemberThatHasLeftTheConnectorUntilItIsTakenOutThere() {
+        IntStream.range(0, 2).forEach(index -> importDevice("d" + index, "north", "acme", "g"));
+        importDevice("d0", "north", "bolt", "h");
+        importDevice("d0", "north", "crest", "");
+        center.deliverAllItems();
+        center.archiveCenter();
+        center.restoreCenter();
+        importDevice("d2", "south", "acme", "g");
+        center.rebuildCell("north");
+        center.deliverAllItems();
+        assertThat(listKnownMembers("north", "d1")).containsExactlyInAnyOrder("d0", "d1", "d2");
+        assertThat(listKnownMembers("south", "d2")).containsExactlyInAnyOrder("d0", "d1", "d2");
+
+        importDevice("d0", "north", "acme", "");
+        center.deliverAllItems();
+        assertThat(listKnownMembers("north", "d1")).containsExactlyInAnyOrder("d1", "d2");
+        assertThat(listKnownMembers("south", "d2")).containsExactlyInAnyOrder("d1", "d2");
+    }
+
+    @Test
+    void keepsTheProtectionOfAnExemptDeviceThatSharedAGroupsNameInVersion5() {
+        center.formatVersion = 5;
+        importDevice("d0", "north", "acme", "g");
+        importDevice("d1", "north", "bolt", "g");
+        importDevice("d2", "north", "bolt", "g");
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("r1").addDeviceIds("d1")));
+
+        center.formatVersion = CenterState.FORMAT.currentVersion();
+        importDevice("d3", "north", "acme", "");
+        center.deliverAllItems();
+
+        assertThat(listKnownMembers("north", "d0")).containsExactlyInAnyOrder("d0", "d1");
     }
 
     @ParameterizedTest
@@ -77,8 +116,11 @@ class DividedGroupTest {
                         .as("members of the group of device_id=%s", device.getDeviceId())
                         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, directory.getDeviceCount())
                                 .mapToObj(directory::getRecord)
-                                .filter(other -> other.getVendorGroup().equals(device.getVendorGroup())
-                                        && other.getConnector().equals(device.getConnector()))
+                                .filter(other -> (other.getVendorGroup().equals(device.getVendorGroup())
+                                                && other.getConnector().equals(device.getConnector()))
+                                        || other.getFormerGroupsList()
+                                                .contains(VendorGroups.createGroup(
+                                                        device.getConnector(), device.getVendorGroup())))
                                 .map(other -> other.getDeviceId())
                                 .toList());
             }
@@ -87,7 +129,8 @@ class DividedGroupTest {
 
     private List<String> listKnownMembers(String region, String deviceId) {
         DeviceRegistry registry = center.getCell(region).getRegistry();
-        return registry.getUnits().findGroupDevices(registry.findDeviceIndex(deviceId)).stream()
+        VendorGroups groups = registry.getVendorGroups();
+        return groups.findRecipients(groups.getGroup(registry.findDeviceIndex(deviceId))).stream()
                 .mapToObj(registry::getDeviceId)
                 .toList();
     }

@@ -104,6 +104,12 @@ class PackedRecordsTest {
                     switch (field.getJavaType()) {
                         case STRING -> NAMES.get(random.nextInt(NAMES.size()));
                         case BOOLEAN -> random.nextBoolean();
+                        case MESSAGE ->
+                            Stream.generate(() -> VendorGroups.createGroup(
+                                            NAMES.get(random.nextInt(NAMES.size())),
+                                            NAMES.get(random.nextInt(NAMES.size()))))
+                                    .limit(random.nextInt(4))
+                                    .toList();
                         default -> random.nextBoolean() ? random.nextInt(2) : random.nextInt();
                     });
         }

@@ -6,7 +6,6 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.gateway.link.proto.LinkProfile;
 import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.gateway.shard.ControlReplica;
-import io.gridshed.protocol.message.MeteringKind;
 import java.time.Duration;
 
 /** Lists the devices that a connector serves, and those to which it still owes a release or the upload of earlier readings. */
@@ -14,7 +13,7 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
     private static final int MAX_PAGE_SIZE = 2000;
     private static final int MAX_SCANNED_DEVICE_COUNT = 1 << 15;
 
-    /** A vendor may publish a removed device's usage this late. */
+    /** A vendor may publish a departed device's usage this late. */
     private static final Duration MAX_READING_DELAY = Duration.ofDays(2);
 
     ProfilePage.Builder listDevices(String connectorName, int position) {
@@ -26,10 +25,12 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
                 deviceIndex < endIndex && page.getProfilesCount() + page.getDepartedProfilesCount() < MAX_PAGE_SIZE;
                 deviceIndex++) {
             if (!registry.getConnector(deviceIndex).equals(connectorName)) {
-                long leaseEndMillis = registry.getFormerLeaseEndMillis(deviceIndex);
-                if (leaseEndMillis != 0
-                        && registry.getFormerConnector(deviceIndex).equals(connectorName)) {
-                    addDeparture(page, deviceIndex, leaseEndMillis, /* hasReadings= */ false);
+                if (isListedToFormerConnector(deviceIndex, connectorName)) {
+                    addDeparture(
+                            page,
+                            deviceIndex,
+                            getFormerDepartureMillis(deviceIndex),
+                            registry.getConnectorChangeMillis(deviceIndex));
                 }
             } else if (registry.isOwned(deviceIndex)) {
                 page.addProfiles(createProfile(deviceIndex));
@@ -38,13 +39,15 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
                         page,
                         deviceIndex,
                         registry.getOwnershipEndMillis(deviceIndex),
-                        registry.getDestinationRegion(deviceIndex).isEmpty());
+                        registry.getDestinationRegion(deviceIndex).isEmpty()
+                                ? registry.getOwnershipEndMillis(deviceIndex)
+                                : 0);
             } else {
                 addDeparture(
                         page,
                         deviceIndex,
                         registry.getOwnershipEndMillis(deviceIndex) + ControlTiming.MAX_LEASE.toMillis(),
-                        /* hasReadings= */ false);
+                        /* readingsEndMillis= */ 0);
             }
         }
         return page.setNextPosition(deviceIndex).setIsLast(deviceIndex == deviceCount);
@@ -63,12 +66,29 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
                 .setHasComfortLimit(record.getComfortMinimumTenths() != 0 || record.getComfortMaximumTenths() != 0);
     }
 
-    /** @param hasReadings false if another region or connector takes the device's earlier readings */
-    private void addDeparture(ProfilePage.Builder page, int deviceIndex, long departureMillis, boolean hasReadings) {
-        long untilMillis = departureMillis + (hasReadings ? MAX_READING_DELAY.toMillis() : 0);
-        if (departureMillis > 0 && (!control.isClockValid() || control.getRegionTimeMillis() < untilMillis)) {
-            LinkProfile.Builder profile = createProfile(deviceIndex).setDepartureMs(departureMillis);
-            page.addDepartedProfiles(hasReadings ? profile : profile.setMetering(MeteringKind.NONE.getExternalName()));
+    /** Returns whether the device has left {@code connectorName} for another connector, and is still listed to it. */
+    boolean isListedToFormerConnector(int deviceIndex, String connectorName) {
+        return registry.getFormerConnector(deviceIndex).equals(connectorName)
+                && !registry.getConnector(deviceIndex).equals(connectorName)
+                && isListed(getFormerDepartureMillis(deviceIndex), registry.getConnectorChangeMillis(deviceIndex));
+    }
+
+    private long getFormerDepartureMillis(int deviceIndex) {
+        return Math.max(registry.getFormerLeaseEndMillis(deviceIndex), registry.getConnectorChangeMillis(deviceIndex));
+    }
+
+    private boolean isListed(long departureMillis, long readingsEndMillis) {
+        return departureMillis > 0
+                && (!control.isClockValid()
+                        || control.getRegionTimeMillis()
+                                < Math.max(departureMillis, readingsEndMillis + MAX_READING_DELAY.toMillis()));
+    }
+
+    /** @param readingsEndMillis 0 if another region takes the device's earlier readings */
+    private void addDeparture(ProfilePage.Builder page, int deviceIndex, long departureMillis, long readingsEndMillis) {
+        if (isListed(departureMillis, readingsEndMillis)) {
+            page.addDepartedProfiles(
+                    createProfile(deviceIndex).setDepartureMs(departureMillis).setReadingsEndMs(readingsEndMillis));
         }
     }
 }

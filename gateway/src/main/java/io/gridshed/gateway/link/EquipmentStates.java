@@ -7,6 +7,7 @@ import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowCursor;
+import io.gridshed.core.region.proto.VendorGroup;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.LinkStatus;
 import io.gridshed.protocol.message.Action;
@@ -20,9 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class EquipmentStates {
     private static final int MAX_EXCLUSION_LENGTH = 200;
 
-    private record GroupKey(String connector, String vendorGroup) {}
-
-    private record GroupSizes(long appliedIndex, Map<GroupKey, Integer> sizesByGroup) {}
+    private record GroupSizes(long appliedIndex, Map<VendorGroup, Integer> sizesByGroup) {}
 
     private final RegionState state;
     private final DeviceRegistry registry;
@@ -49,10 +48,9 @@ final class EquipmentStates {
         }
         return sizes.sizesByGroup()
                 .computeIfAbsent(
-                        new GroupKey(registry.getConnector(deviceIndex), vendorGroup),
-                        _ -> registry.getUnits()
-                                .findCommandRecipients(deviceIndex)
-                                .getCardinality());
+                        registry.getVendorGroups().getGroup(deviceIndex),
+                        group ->
+                                registry.getVendorGroups().findRecipients(group).getCardinality());
     }
 
     void recordExclusion(int deviceIndex, LinkStatus status) {

@@ -1,11 +1,14 @@
 package io.gridshed.gateway.link;
 
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
+import io.gridshed.gateway.link.proto.LinkCommand;
 import io.gridshed.gateway.link.proto.LinkFailure;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
@@ -98,6 +101,8 @@ final class RequestHandler {
                             session.getIdentity().connectorName(), request.getListDevicesPosition())));
         } else if (request.hasLoginPassword()) {
             answerLogin(session, request);
+        } else if (isFromFormerConnector(session, request, deviceIndex)) {
+            answerFormerConnector(session, request, deviceIndex);
         } else if (!isAuthorized(session, request, deviceIndex)) {
             sendFailure(
                     session,
@@ -113,6 +118,27 @@ final class RequestHandler {
         } else {
             sendFailure(session, request, LinkFailure.LINK_FAILURE_MALFORMED);
         }
+    }
+
+    /** A former connector gets a release and may store earlier readings. Its reports of the device's state do not count. */
+    private void answerFormerConnector(ConnectorSession session, DeviceRequest request, int deviceIndex) {
+        if (request.hasSync()) {
+            session.queueResponse(createResponse(request)
+                    .setCurrent(CurrentState.newBuilder()
+                            .setCommand(LinkCommand.newBuilder().setReleaseAtMs(0))
+                            .setIsRemoved(true)));
+        } else if (request.hasReadingChunk()) {
+            shardRequests.submitUpload(session, request, deviceIndex, registry.getConnectorChangeMillis(deviceIndex));
+        } else if (request.hasMergeRegisters()) {
+            mergeRegisters(session, request, deviceIndex);
+        }
+    }
+
+    private boolean isFromFormerConnector(ConnectorSession session, DeviceRequest request, int deviceIndex) {
+        return request.getHasDeparted()
+                && deviceIndex != DeviceIdTable.NOT_FOUND
+                && listing.isListedToFormerConnector(
+                        deviceIndex, session.getIdentity().connectorName());
     }
 
     private void answerLogin(ConnectorSession session, DeviceRequest request) {

@@ -62,7 +62,7 @@ final class ShardRequests {
                     .submitTask(() -> shard.handleConfirmation(
                             deviceIndex, request.getKeyGeneration(), new LinkStatusView(request.getStatus())));
         } else {
-            submitUpload(shard, session, request, deviceIndex);
+            submitUpload(session, request, deviceIndex, Long.MAX_VALUE);
         }
     }
 
@@ -131,7 +131,9 @@ final class ShardRequests {
         };
     }
 
-    private void submitUpload(GatewayShard shard, ConnectorSession session, DeviceRequest request, int deviceIndex) {
+    /** Refuses a chunk with an interval that ends after {@code maxEndMillis}. */
+    void submitUpload(ConnectorSession session, DeviceRequest request, int deviceIndex, long maxEndMillis) {
+        GatewayShard shard = shards.getOwner(deviceIndex);
         byte[] encoding = request.getReadingChunk().toByteArray();
         ReadingChunk chunk;
         try {
@@ -140,6 +142,12 @@ final class ShardRequests {
             counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             session.queueResponse(
                     RequestHandler.createResponse(request).setFailure(LinkFailure.LINK_FAILURE_MALFORMED));
+            return;
+        }
+        if (maxEndMillis != Long.MAX_VALUE
+                && chunk.toReadings().getLast().intervalStartMillis() + 1000L * chunk.getIntervalSeconds()
+                        > maxEndMillis) {
+            session.queueResponse(RequestHandler.createResponse(request).setFailure(LinkFailure.LINK_FAILURE_REFUSED));
             return;
         }
         Responder responder = (payload, _) -> {

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Holds the acknowledgement of a cancel or an amend while a connector can still send equipment the curtailment that it replaced. */
+/** Holds the acknowledgement of a cancel, an amend or a change of group while a connector can still send equipment the curtailment that it replaced. */
 public record ConnectorFence(NodeContext context, RegionState state, ConnectorHub hub) {
     /** Call it once this node has applied the change. */
     public CompletableFuture<Void> startFence() {
@@ -20,9 +20,11 @@ public record ConnectorFence(NodeContext context, RegionState state, ConnectorHu
         Set<String> names = connectors.isEmpty()
                 ? Set.of()
                 : state.findUnconfirmedDevices().stream()
-                        .filter(deviceIndex ->
-                                state.getRegistry().getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE)
-                        .mapToObj(state.getRegistry()::getConnector)
+                        .boxed()
+                        .<String>mapMulti((deviceIndex, consumer) -> {
+                            consumer.accept(state.getRegistry().getConnector(deviceIndex));
+                            consumer.accept(state.getRegistry().getFormerConnector(deviceIndex));
+                        })
                         .collect(Collectors.toSet());
         return CompletableFuture.allOf(connectors.stream()
                 .filter(connector -> names.contains(connector.name()))

@@ -9,6 +9,7 @@ import io.gridshed.core.dispatch.SealPlanner;
 import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.OwnershipEnds;
@@ -201,6 +202,24 @@ public final class ControlLog implements ControlPlane {
         }
         CompletableFuture<ControlResult> commit = sequenceGate.appendInOrder(change);
         List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
+        return awaitRestrictions(commit, changes)
+                .thenCombine(
+                        commit.thenCompose(
+                                _ -> hasRegroupedUnreleasedDevice(changes) ? awaitCommandChange(commit) : commit),
+                        (result, _) -> result);
+    }
+
+    /** Returns whether {@code changes} may have taken a device from a group under whose name a connector can still send its curtailment. */
+    private boolean hasRegroupedUnreleasedDevice(List<RegistryChange> changes) {
+        long minChangeMillis = state.getLoggedTimeMillis() - ControlTiming.MAX_LEASE.toMillis();
+        return changes.stream().anyMatch(part -> part.hasEnrollDevices() || part.hasEnrollPackedDevices())
+                && state.findUnconfirmedDevices().stream()
+                        .anyMatch(
+                                deviceIndex -> state.getRegistry().getGroupChangeMillis(deviceIndex) > minChangeMillis);
+    }
+
+    private CompletableFuture<ControlResult> awaitRestrictions(
+            CompletableFuture<ControlResult> commit, List<RegistryChange> changes) {
         if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) {
             return commit.thenCompose(result -> {
                 RoaringBitmap devices = result.getRejection() == Rejection.REJECTION_NONE

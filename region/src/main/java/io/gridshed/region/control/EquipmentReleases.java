@@ -1,19 +1,29 @@
 package io.gridshed.region.control;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.VendorGroup;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.server.region.proto.GroupRecipients;
+import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import io.gridshed.server.registry.EquipmentQuery;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -21,12 +31,57 @@ import org.roaringbitmap.RoaringBitmap;
  * answers to all later changes, so each attempt of a request asks instead.
  */
 public record EquipmentReleases(RegionStateMachine state, RegionObservations observations, ControlReplica control) {
-    /** Blocks as {@link #filterUnreleased} does. */
+    /** Returns whether this region owes a release to a device of the restriction. Blocks as {@link #filterUnreleased} does. */
     boolean hasUnreleased(String restrictionId) {
         return state.findRestriction(restrictionId)
                 .filter(restriction -> !filterUnreleased(findRestrictedDevices(restriction), restriction.getEventId())
                         .isEmpty())
                 .isPresent();
+    }
+
+    /** Returns, by region, the requests that ask the other regions with a member of a group that may reach a device of the restriction. */
+    Map<String, Iterable<UnreleasedEquipmentRequest>> createPeerRequests(String restrictionId) {
+        Optional<Restriction> restriction = state.findRestriction(restrictionId);
+        if (restriction.isEmpty()) {
+            return Map.of();
+        }
+        DeviceRegistry registry = state.getRegistry();
+        VendorGroups groups = registry.getVendorGroups();
+        Map<String, RoaringBitmap> devicesByRegion = new TreeMap<>();
+        groups.groupRecipients(findRestrictedDevices(restriction.get()))
+                .forEach((group, recipients) -> groups.findMembers(group).stream()
+                        .mapToObj(registry::getDestinationRegion)
+                        .filter(region -> !region.isEmpty())
+                        .distinct()
+                        .forEach(region -> devicesByRegion
+                                .computeIfAbsent(region, _ -> new RoaringBitmap())
+                                .or(recipients)));
+        var query = new EquipmentQuery(
+                groups, registry::getDeviceId, restriction.get().getEventId());
+        return Maps.transformValues(devicesByRegion, query::createRequests);
+    }
+
+    /** Answers another site. Blocks as {@link #filterUnreleased} does. */
+    Set<String> findUnreleasedIds(UnreleasedEquipmentRequest request) {
+        DeviceRegistry registry = state.getRegistry();
+        VendorGroups groups = registry.getVendorGroups();
+        Set<String> unreleasedIds = new TreeSet<>();
+        for (GroupRecipients asked : request.getGroupsList()) {
+            RoaringBitmap known = groups.findRecipients(asked.getGroup());
+            List<String> unknownIds = asked.getDeviceIdsList().stream()
+                    .filter(deviceId -> !known.contains(registry.findDeviceIndex(deviceId)))
+                    .toList();
+            // Until this region learns of a recipient, it takes the group for whole, and may start to curtail it.
+            if (!unknownIds.isEmpty()
+                    && (groups.findMembers(asked.getGroup()).stream().anyMatch(registry::isOwned)
+                            || mayBeCurtailed(asked.getGroup(), request.getEventId()))) {
+                unreleasedIds.addAll(unknownIds);
+            }
+        }
+        for (int deviceIndex : filterUnreleased(findDevices(request.getDeviceIdsList()), request.getEventId())) {
+            unreleasedIds.add(registry.getDeviceId(deviceIndex));
+        }
+        return unreleasedIds;
     }
 
     /**
@@ -37,25 +92,42 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
      */
     RoaringBitmap filterUnreleased(RoaringBitmap devices, String eventId) {
         DeviceRegistry registry = state.getRegistry();
-        long expiredMillis =
-                control.isClockValid() ? control.getRegionTimeMillis() - OwnershipEnds.SKEW_MARGIN_MILLIS : 0;
+        long expiredMillis = getExpiredMillis();
         RoaringBitmap equipment = Bitmaps.filterBitmap(
                 devices, deviceIndex -> registry.getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE);
         RoaringBitmap unreleased = RoaringBitmap.or(
                 filterUnconfirmed(filterLeased(equipment, expiredMillis)),
                 Bitmaps.filterBitmap(
                         devices, deviceIndex -> registry.getFormerLeaseEndMillis(deviceIndex) > expiredMillis));
-        // A member that has joined a curtailed group has no release of its own to confirm.
-        RoaringBitmap unselected = RoaringBitmap.andNot(
-                equipment, filterLeased(equipment, expiredMillis - ControlTiming.MAX_LEASE.toMillis()));
-        for (RoaringBitmap part : registry.listVendorGroups(unselected)) {
-            RoaringBitmap leased = filterLeased(registry.getUnits().findGroupDevices(part.first()), expiredMillis);
-            if (leased.stream().anyMatch(member -> isAssigned(member, eventId, expiredMillis))
-                    || !filterUnconfirmed(leased).isEmpty()) {
-                unreleased.or(part);
+        VendorGroups groups = registry.getVendorGroups();
+        long maxLeaseMillis = ControlTiming.MAX_LEASE.toMillis();
+        RoaringBitmap selected = filterLeased(equipment, expiredMillis - maxLeaseMillis);
+        groups.groupRecipients(devices).forEach((group, recipients) -> {
+            // A device's own release vouches for its group only if its lease is from the time of its membership.
+            // One from before a change is recent for two lease durations. By then no former group is commanded.
+            RoaringBitmap dependent = Bitmaps.filterBitmap(
+                    recipients,
+                    deviceIndex -> registry.getGroupChangeMillis(deviceIndex) + 2 * maxLeaseMillis > expiredMillis
+                            || (!selected.contains(deviceIndex)
+                                    && groups.getGroup(deviceIndex).equals(group)));
+            if (!dependent.isEmpty() && mayBeCurtailed(group, eventId)) {
+                unreleased.or(dependent);
             }
-        }
+        });
         return unreleased;
+    }
+
+    private boolean mayBeCurtailed(VendorGroup group, String eventId) {
+        long expiredMillis = getExpiredMillis();
+        RoaringBitmap leased =
+                filterLeased(state.getRegistry().getVendorGroups().findMembers(group), expiredMillis);
+        return leased.stream().anyMatch(member -> isAssigned(member, eventId, expiredMillis))
+                || !filterUnconfirmed(leased).isEmpty();
+    }
+
+    /** Returns a time at which every lease that ends by then is over. */
+    private long getExpiredMillis() {
+        return control.isClockValid() ? control.getRegionTimeMillis() - OwnershipEnds.SKEW_MARGIN_MILLIS : 0;
     }
 
     /** Returns a new bitmap of those of {@code deviceIds} that the registry has, owned or not. */

@@ -48,6 +48,7 @@ import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
 import io.gridshed.server.registry.ReturnViews;
 import io.gridshed.server.registry.StepViews;
+import io.gridshed.server.rpc.SiteCaller;
 import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +58,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +76,21 @@ public final class LocalOperations {
     private final RegionStateMachine state;
     private final StatusReader statusReader;
     private final TimedWaiter waiter;
+    private final LocalEquipmentCheck equipment;
 
     public LocalOperations(String region, ControlLog control, StatusReader statusReader) {
-        this(region, control, statusReader, TimedWaiter.SYSTEM);
+        this(region, control, statusReader, TimedWaiter.SYSTEM, peer -> {
+            throw new IllegalStateException("No channel leads to region=" + peer);
+        });
     }
 
-    LocalOperations(String region, ControlLog control, StatusReader statusReader, TimedWaiter waiter) {
+    LocalOperations(
+            String region,
+            ControlLog control,
+            StatusReader statusReader,
+            TimedWaiter waiter,
+            Function<String, SiteCaller> sites) {
+        equipment = new LocalEquipmentCheck(region, statusReader.createEquipmentReleases(), sites);
         this.waiter = waiter;
         this.region = region;
         this.control = control;
@@ -134,10 +145,7 @@ public final class LocalOperations {
         commitChange(
                 requested, action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
         return createResponse(action, null, null, restriction.getRestrictionId())
-                .withUnreleasedEquipment(
-                        statusReader.hasUnreleasedEquipment(restriction.getRestrictionId())
-                                ? List.of(region)
-                                : List.of());
+                .withUnreleasedEquipment(equipment.listUnreleasedRegions(restriction.getRestrictionId()));
     }
 
     /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */

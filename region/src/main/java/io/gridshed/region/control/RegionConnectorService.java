@@ -1,7 +1,5 @@
 package io.gridshed.region.control;
 
-import com.google.common.collect.Iterables;
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.region.proto.ConnectedProcesses;
@@ -11,9 +9,8 @@ import io.gridshed.server.region.proto.UnreleasedEquipment;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
 import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.stub.StreamObserver;
-import org.roaringbitmap.RoaringBitmap;
 
-/** Answers the center's questions about this region's connectors. */
+/** Answers other sites' questions about this region's connectors. */
 public final class RegionConnectorService extends RegionConnectorServiceGrpc.RegionConnectorServiceImplBase {
     private final ConnectorHub hub;
     private final EquipmentReleases releases;
@@ -37,11 +34,8 @@ public final class RegionConnectorService extends RegionConnectorServiceGrpc.Reg
             UnreleasedEquipmentRequest request, StreamObserver<UnreleasedEquipment> response) {
         RpcResponses.sendResponse(response, () -> {
             Futures.awaitResult(releases.control().startReadBarrier());
-            DeviceRegistry registry = releases.state().getRegistry();
-            RoaringBitmap unreleased =
-                    releases.filterUnreleased(releases.findDevices(request.getDeviceIdsList()), request.getEventId());
             return UnreleasedEquipment.newBuilder()
-                    .addAllDeviceIds(Iterables.transform(unreleased, registry::getDeviceId))
+                    .addAllDeviceIds(releases.findUnreleasedIds(request))
                     .build();
         });
     }

@@ -68,7 +68,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         synchronizer = new ClockSynchronizer(context, clock, log, state);
         statusReader = new StatusReader(context.node().id(), control, observations);
         localOperations = new LocalOperations(
-                context.node().site(), control, statusReader, context.runtime().getWaiter());
+                context.node().site(),
+                control,
+                statusReader,
+                context.runtime().getWaiter(),
+                peer -> context.channels().getSiteClient(peer));
         timeZone = context.config().getRegion(context.node().site()).timeZone();
         tasks = context.createTaskRunner();
         random = context.runtime().getRandom();

@@ -198,8 +198,7 @@ public final class StatusReader {
                 .build();
     }
 
-    /** Returns whether equipment of the restriction may still hold or apply a curtailment. */
-    boolean hasUnreleasedEquipment(String restrictionId) {
-        return new EquipmentReleases(state, observations, control).hasUnreleased(restrictionId);
+    EquipmentReleases createEquipmentReleases() {
+        return new EquipmentReleases(state, observations, control);
     }
 }

@@ -91,6 +91,24 @@ class ControlLogTest {
     }
 
     @Test
+    void acknowledgesAChangeOfACurtailedDevicesGroupAfterTheConnectorsFence() {
+        var fence = new CompletableFuture<Void>();
+        control.setSendFence(() -> fence);
+        var change = createEnrollment(3, 3).toBuilder();
+        change.getEnrollDevicesBuilder()
+                .getDevicesBuilder(0)
+                .setConnector("acme")
+                .setVendorGroup("g");
+
+        var acknowledgement = control.applyRegistryChange(change.build());
+
+        advanceTime(Duration.ofSeconds(5));
+        assertThat(acknowledgement).isNotDone();
+        fence.complete(null);
+        assertThat(acknowledgement).isCompleted();
+    }
+
+    @Test
     void releasesAtOnceButAcknowledgesCancelAfterSendWindow() {
         var acknowledgement =
                 control.deliverEvent(SPEC.toBuilder().setIsCancelled(true).build());

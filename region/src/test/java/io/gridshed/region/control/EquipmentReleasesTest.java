@@ -4,23 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.server.region.proto.GroupRecipients;
+import io.gridshed.server.region.proto.UnreleasedEquipment;
+import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import io.gridshed.server.rpc.SiteCaller;
+import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EquipmentReleasesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -86,9 +94,6 @@ class EquipmentReleasesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A device's confirmation of its own release hides the curtailment of its new group",
-            withExceptions = AssertionError.class)
     void countsADeviceThatWasCurtailedAloneAndThenJoinsACurtailedGroup() {
         enrollCharger(/* isRebuild= */ false);
         enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
@@ -101,6 +106,55 @@ class EquipmentReleasesTest {
         enrollDevice("joined", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
 
         assertThat(isUnreleased("joined", 1)).isTrue();
+    }
+
+    @Test
+    void answersThatAGroupMayReachADeviceUntilItKnowsIt() {
+        enrollCharger(/* isRebuild= */ false);
+        enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
+        var request = UnreleasedEquipmentRequest.newBuilder()
+                .addDeviceIds("foreign")
+                .addGroups(GroupRecipients.newBuilder()
+                        .setGroup(VendorGroups.createGroup("ocpp", "g"))
+                        .addDeviceIds("foreign"))
+                .build();
+        assertThat(createReleases(0).findUnreleasedIds(request)).containsExactly("foreign");
+
+        addForeignMember();
+        assertThat(createReleases(0).findUnreleasedIds(request)).isEmpty();
+
+        startEvent(0);
+        assertThat(createReleases(0).findUnreleasedIds(request)).containsExactly("foreign");
+    }
+
+    /** @param unreleasedCount in the answer of the other region, or -1 if it does not answer */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "-1, true"})
+    void asksTheRegionOfAnotherMemberForALocalExemption(int unreleasedCount, boolean isPending) {
+        enrollCharger(/* isRebuild= */ false);
+        enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
+        addForeignMember();
+        addExemption(Restriction.newBuilder().addDeviceIds("charger"));
+        SiteCaller south = Reflection.newProxy(
+                SiteCaller.class,
+                (_, _, _) -> unreleasedCount < 0
+                        ? CompletableFuture.failedFuture(new IOException("unreachable"))
+                        : CompletableFuture.completedFuture(UnreleasedEquipment.newBuilder()
+                                .addAllDeviceIds(Collections.nCopies(unreleasedCount, "charger"))
+                                .build()));
+
+        assertThat(new LocalEquipmentCheck("north", createReleases(0), _ -> south).listUnreleasedRegions("r1"))
+                .isEqualTo(isPending ? List.of("south") : List.of());
+    }
+
+    private void addForeignMember() {
+        var redirect = RedirectDevices.newBuilder().addDestinationRegions("south");
+        redirect.addDevicesBuilder()
+                .setDeviceId("foreign")
+                .setConnector("ocpp")
+                .setVendorGroup("g")
+                .setExpiryEnforcer(ExpiryEnforcer.EQUIPMENT.ordinal());
+        applyChange(RegistryChange.newBuilder().setRedirectDevices(redirect));
     }
 
     private void curtailCharger(String vendorGroup) {

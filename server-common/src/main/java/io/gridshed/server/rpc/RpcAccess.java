@@ -19,7 +19,7 @@ final class RpcAccess {
                     .put("PartitionService/QueryPartition", Caller.SAME_SITE)
                     .put("ReadingForwardingService/ForwardReadings", Caller.OTHER_REGION)
                     .putAll("RegionClockService/ReadClock", Caller.values())
-                    .put("RegionConnectorService/FindUnreleasedEquipment", Caller.CENTER)
+                    .putAll("RegionConnectorService/FindUnreleasedEquipment", Caller.CENTER, Caller.OTHER_REGION)
                     .put("RegionConnectorService/ListConnectedProcesses", Caller.CENTER)
                     .put("RegionControlService/ApplyRegistryChange", Caller.CENTER)
                     .put("RegionControlService/DeliverEvent", Caller.CENTER)
