@@ -1,4 +1,4 @@
-"""An OCPP 1.6J charger of 7.2 kW with a vehicle that is never full. It records each profile that it receives."""
+"""An OCPP charger of 7.2 kW with a vehicle that is never full. It records each profile that it receives."""
 
 import asyncio
 import base64
@@ -8,14 +8,16 @@ import os
 import random
 import time
 import traceback
+from collections.abc import Sequence
 from typing import Any
 
+from charger_profiles import MIN_AMPERES, RATED_AMPERES, Profile, ProfileStore
 from cluster import Cluster
 from server_cluster import format_time
 from device import EVENT_LOOP
 from history import Json, READING_INTERVAL_S, parse_time
 
-RATED_AMPERES, VOLTAGE = 30, 240
+VOLTAGE = 240
 MODEL = {"vendor": "Test", "model": "Charger", "firmware": "1"}
 CALL_TIMEOUT_S = 20
 TEXT, CLOSE, PING, PONG = 1, 8, 9, 10
@@ -35,9 +37,27 @@ async def read_frame(reader: asyncio.StreamReader) -> tuple[int, bytes]:
 
 
 class Charger:
-    def __init__(self, cluster: Cluster, device_id: str, key: str, process_ids: list[str]) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        device_id: str,
+        key: str,
+        process_ids: list[str],
+        version: str = "ocpp1.6",
+        installed_profiles: Sequence[Profile] = (),
+        stays_suspended: bool = False,
+    ) -> None:
+        """With stays_suspended, only a higher limit ends a suspension that a limit of 0 A has caused."""
         self.cluster, self.device_id, self.key, self.process_ids = cluster, device_id, key, process_ids
-        self.profile: Json | None = None
+        self.version, self.is_version_16, self.stays_suspended = version, version == "ocpp1.6", stays_suspended
+        self.profiles, self.installed_profiles = ProfileStore(installed_profiles), ProfileStore(installed_profiles)
+        self.amperes, self.is_suspended = self.profiles.compute_amperes(time.time()), False
+        self.transaction_id: int | None = None
+        self.start_time = format_time(time.time())
+        self.registers: dict[int, int] = {}  # By boundary.
+        self.acknowledgement_times: dict[int, float] = {}
+        self.limited_times: list[float] = []  # When the connector's profile was below the charger's own limit.
+        self.excess_times: list[float] = []
         self.energy_wh, self.metered_s = 1000.0, math.floor(time.time())
         self.queued_samples: list[Json] = []
         self.queued_calls: list[tuple[str, Json]] = []
@@ -49,42 +69,86 @@ class Charger:
     def record_entry(self, kind: str, **fields: Any) -> None:
         self.cluster.record_entry(kind, equipment_id=self.device_id, process_id=self.process_id, **fields)
 
-    def get_amperes(self) -> float:
-        profile = self.profile
-        return float(profile["amperes"] if profile and profile["start"] <= self.metered_s < profile["end"] else RATED_AMPERES)
+    def apply_profiles(self) -> None:
+        now = time.time()
+        limit, own_limit = self.profiles.compute_amperes(now), self.installed_profiles.compute_amperes(now)
+        was_suspended = self.is_suspended
+        if self.profiles.find_amperes("TxProfile", now) is not None or not self.stays_suspended:
+            self.is_suspended = limit < MIN_AMPERES
+        self.amperes = 0 if self.is_suspended else limit
+        if limit != own_limit:
+            (self.limited_times if limit < own_limit else self.excess_times).append(now)
+        if self.is_suspended != was_suspended:
+            self.queued_calls.append(self.create_call("StatusNotification" if self.is_version_16 else "TransactionEvent"))
 
     def create_sample(self, context: str) -> Json:
-        values = {"Energy.Active.Import.Register": self.energy_wh, "Power.Active.Import": self.get_amperes() * VOLTAGE}
+        values = {"Energy.Active.Import.Register": self.energy_wh, "Power.Active.Import": self.amperes * VOLTAGE}
         return {
             "timestamp": format_time(self.metered_s),
             "sampledValue": [
-                {"measurand": name, "context": context, "value": str(round(value))} for name, value in values.items()
+                {"measurand": name, "context": context, "value": str(round(value)) if self.is_version_16 else round(value)}
+                for name, value in values.items()
             ],
         }
 
+    def create_meter_values(self, samples: list[Json]) -> Json:
+        if not self.is_version_16:
+            return {"evseId": 1, "meterValue": samples}
+        return {"connectorId": 1, "meterValue": samples} | ({"transactionId": self.transaction_id} if self.transaction_id else {})
+
     def create_call(self, action: str) -> tuple[str, Json]:
+        state = "SuspendedEVSE" if self.is_suspended else "Charging"
+        names = ("chargePointVendor", "chargePointModel") if self.is_version_16 else ("vendorName", "model")
+        model: Json = dict(zip((*names, "firmwareVersion"), MODEL.values()))
         payloads: dict[str, Json] = {
-            "BootNotification": dict(zip(("chargePointVendor", "chargePointModel", "firmwareVersion"), MODEL.values())),
-            "StatusNotification": {"connectorId": 1, "errorCode": "NoError", "status": "Charging"},
-            "MeterValues": {"connectorId": 1, "meterValue": [self.create_sample("Trigger")]},
+            "BootNotification": model if self.is_version_16 else {"reason": "PowerUp", "chargingStation": model},
+            "StartTransaction": {"connectorId": 1, "idTag": "owner", "meterStart": 1000, "timestamp": self.start_time},
+            "StatusNotification": {"connectorId": 1, "errorCode": "NoError", "status": state},
+            "TransactionEvent": {
+                "eventType": "Updated",
+                "timestamp": format_time(time.time()),
+                "triggerReason": "ChargingStateChanged",
+                "seqNo": int(time.time()),
+                "evse": {"id": 1},
+                "transactionInfo": {"transactionId": "1", "chargingState": state},
+            },
+            "MeterValues": self.create_meter_values([self.create_sample("Trigger")]),
         }
         return action, payloads.get(action, {})
 
     def answer_call(self, action: str, payload: Json) -> Json:
         if action == "SetChargingProfile":
-            fields = payload["csChargingProfiles"]
-            self.profile = {
-                "start": parse_time(fields["validFrom"]),
-                "end": parse_time(fields["validTo"]),
-                "amperes": min(RATED_AMPERES, fields["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"]),
-            }
-            self.record_entry("equipment_command", schedule=self.profile if self.profile["amperes"] < RATED_AMPERES else None)
+            profile = Profile.parse_request(payload)
+            if not self.profiles.try_store(profile, may_replace=self.is_version_16):
+                return {"status": "Rejected"}
+            schedule = {"start": profile.start, "end": profile.end, "amperes": profile.amperes}
+            self.record_entry("equipment_command", schedule=schedule if profile.amperes < RATED_AMPERES else None)
         elif action == "ClearChargingProfile":
-            status, self.profile = "Accepted" if self.profile else "Unknown", None
             self.record_entry("equipment_command", schedule=None)
-            return {"status": status}
+            is_removed = self.profiles.try_remove(payload["id" if self.is_version_16 else "chargingProfileId"])
+            return {"status": "Accepted" if is_removed else "Unknown"}
+        elif action == "GetCompositeSchedule":
+            start = int(time.time())
+            periods = {"chargingRateUnit": "A", "chargingSchedulePeriod": self.profiles.list_periods(start, payload["duration"])}
+            if self.is_version_16:
+                return {"status": "Accepted", "scheduleStart": format_time(start), "chargingSchedule": periods}
+            return {"status": "Accepted", "schedule": {"scheduleStart": format_time(start), **periods}}
         elif action == "GetConfiguration":
             return {"unknownKey": payload.get("key", [])}
+        elif action == "GetVariables":
+            values = dict(zip(("VendorName", "Model", "FirmwareVersion"), MODEL.values()))
+            results = [(item, values.get(item["variable"]["name"])) for item in payload["getVariableData"]]
+            return {
+                "getVariableResult": [
+                    item
+                    | (
+                        {"attributeStatus": "Accepted", "attributeValue": value}
+                        if value
+                        else {"attributeStatus": "UnknownVariable"}
+                    )
+                    for item, value in results
+                ]
+            }
         elif action == "TriggerMessage":
             self.queued_calls.append(self.create_call(payload["requestedMessage"]))
         return {"status": "Accepted"}
@@ -92,8 +156,13 @@ class Charger:
     def handle_message(self, writer: asyncio.StreamWriter, message: list[Any]) -> None:
         if message[0] == 2:
             writer.write(encode_frame(TEXT, json.dumps([3, message[1], self.answer_call(*message[2:])]).encode()))
+            self.apply_profiles()
         elif self.pending_call and message[1] == self.pending_call[0]:
+            if message[0] == 3:
+                self.transaction_id = message[2].get("transactionId", self.transaction_id)
             if message[0] == 3 and (sample_count := self.pending_call[2]):
+                for sample in self.queued_samples[:sample_count]:
+                    self.acknowledgement_times.setdefault(int(parse_time(sample["timestamp"])), time.time())
                 self.record_entry("samples_stored", until=parse_time(self.queued_samples[sample_count - 1]["timestamp"]))
                 # The charger sometimes sends acknowledged samples again.
                 del self.queued_samples[: sample_count * (random.random() < 0.9)]
@@ -107,15 +176,17 @@ class Charger:
         while True:
             await asyncio.sleep(0.2)
             while self.metered_s + 1 <= time.time():
-                self.energy_wh, self.metered_s = self.energy_wh + self.get_amperes() * VOLTAGE / 3600, self.metered_s + 1
+                self.energy_wh, self.metered_s = self.energy_wh + self.amperes * VOLTAGE / 3600, self.metered_s + 1
                 if self.metered_s % READING_INTERVAL_S == 0:
                     self.queued_samples.append(self.create_sample("Sample.Clock"))
+                    self.registers[self.metered_s] = round(self.energy_wh)
                     self.record_entry("register", boundary=self.metered_s, register_wh=round(self.energy_wh))
+            self.apply_profiles()
             if self.pending_call and time.time() > self.pending_call[1] + CALL_TIMEOUT_S:
                 self.close_connection()
             elif self.writer and not self.pending_call and (self.queued_calls or self.queued_samples):
                 samples = [] if self.queued_calls else self.queued_samples[:50]
-                call = ("MeterValues", {"connectorId": 1, "meterValue": samples}) if samples else self.queued_calls.pop(0)
+                call = ("MeterValues", self.create_meter_values(samples)) if samples else self.queued_calls.pop(0)
                 self.pending_call = (os.urandom(8).hex(), time.time(), len(samples))
                 self.writer.write(encode_frame(TEXT, json.dumps([2, self.pending_call[0], *call]).encode()))
 
@@ -131,15 +202,16 @@ class Charger:
                     writer.write(
                         f"GET /ocpp/{self.device_id} HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                         f"Sec-WebSocket-Key: {base64.b64encode(os.urandom(16)).decode()}\r\nSec-WebSocket-Version: 13\r\n"
-                        f"Sec-WebSocket-Protocol: ocpp1.6\r\nAuthorization: Basic {login}\r\n\r\n".encode()
+                        f"Sec-WebSocket-Protocol: {self.version}\r\nAuthorization: Basic {login}\r\n\r\n".encode()
                     )
                     status = int((await reader.readuntil(b"\r\n\r\n")).split()[1])
                 self.record_entry("charger_login", http_status=status)
                 if status != 101:
                     continue
-                actions = (
-                    ["StatusNotification", "MeterValues"] if self.has_connected else ["BootNotification", "StatusNotification"]
-                )
+                actions = ["BootNotification"] * (not self.has_connected)
+                actions += ["StartTransaction"] * (self.is_version_16 and not self.transaction_id)
+                actions += ["StatusNotification" if self.is_version_16 else "TransactionEvent"]
+                actions += ["MeterValues"] * self.has_connected
                 self.writer, self.queued_calls, self.has_connected = writer, list(map(self.create_call, actions)), True
                 while (frame := await read_frame(reader))[0] != CLOSE:
                     if frame[0] == PING:

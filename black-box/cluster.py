@@ -120,14 +120,15 @@ class Cluster(ServerCluster):
         config["settings"] |= sections
         (self.data_directory / "cluster.yaml").write_text(yaml.safe_dump(config))
 
-    def add_connector(self, name: str, kind: str, process_count: int, settings: Json) -> list[str]:
-        """Adds processes to the first region, before the cluster starts, and returns their identifiers."""
-        settings_file, region = self.work_directory / f"{name}.yaml", self.regions[0]
+    def add_connector(self, name: str, kind: str, process_count: int, settings: Json, region: str = "") -> list[str]:
+        """Adds processes to region, by default the first, before the cluster starts, and returns their identifiers."""
+        settings_file, region = self.work_directory / f"{name}.yaml", region or self.regions[0]
         settings_file.write_text(yaml.safe_dump(settings))
         process_ids = []
         for index in range(process_count):
             host = f"10.77.{200 + len(self.hosts)}.2"
-            options = ["--kind", kind, "--settings", settings_file] if index == 0 else []
+            is_new = all(item["name"] != name for item in self.read_config().get("connectors") or [])
+            options = ["--kind", kind, "--settings", settings_file] if is_new else []
             self.run_cli("connector", "add", name, "--region", region, "--public-host", host, *options)
             process = next(item for item in self.read_config()["connectors"] if item["name"] == name)["processes"][-1]
             self.hosts[process["id"]], self.ports[process["id"]] = host, process["base_port"]

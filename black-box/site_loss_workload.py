@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 
+from cluster import Cluster
 from server_cluster import require_condition, wait_until
 from extension import Extension
 from workload import Workload, format_readings
@@ -12,6 +13,44 @@ from workload import Workload, format_readings
 MAX_ARCHIVE_LAG_S = 10
 MAX_ARCHIVE_RECOVERY_S = 30
 RESTORE_TIMEOUT_S = 240
+
+
+def get_region_state(cluster: Cluster, region: str) -> str | None:
+    regions = cluster.send_request("GET", "/v1/regions", timeout_s=6, is_recorded=False).get("regions", [])
+    return next((item["state"] for item in regions if item["region"] == region), None)
+
+
+def run_restore(cluster: Cluster, sites: list[str]) -> bool:
+    result = cluster.run_cli("archive", "restore", "--site", ",".join(sites), is_checked=False)
+    cluster.record_entry("note", restore_status=result.returncode, output=(result.stdout + result.stderr)[-400:])
+    return result.returncode == 0
+
+
+def restore_sites(cluster: Cluster, sites: list[str], record_loss: Callable[[], object]) -> float:
+    """Erases and restores sites, and returns the time at which their disks were erased."""
+    node_ids = [node_id for site in sites for node_id in cluster.node_ids[site]]
+    for node_id in node_ids:
+        cluster.processes[node_id].kill()
+    for node_id in node_ids:
+        cluster.kill_node(node_id)
+        cluster.erase_disk(node_id)
+        cluster.saved_directories.pop(node_id, None)
+    record_loss()
+    loss_time = time.time()
+    require_condition(wait_until(partial(run_restore, cluster, sites), RESTORE_TIMEOUT_S, 2), f"sites={sites} were not restored")
+    for node_id in node_ids:
+        cluster.start_node(node_id)
+    for region in (site for site in sites if site != "center"):
+        require_condition(
+            wait_until(lambda: get_region_state(cluster, region) == "needs_rebuild", RESTORE_TIMEOUT_S, 1),
+            f"region={region} needs no rebuild",
+        )
+        path = f"/v1/regions/{region}/rebuild?exemptions_reconciled=true&scheduled_events=keep"
+        cluster.send_required("POST", path, operation="rebuild")
+    require_condition(
+        wait_until(lambda: all(map(cluster.is_node_ready, node_ids)), RESTORE_TIMEOUT_S, 1), f"sites={sites} are not ready"
+    )
+    return loss_time
 
 
 class SiteLossExtension(Extension):
@@ -40,40 +79,13 @@ class SiteLossExtension(Extension):
                 recovery_point = min(recovery_point, start_time - MAX_ARCHIVE_LAG_S)
         return recovery_point
 
-    def get_region_state(self, region: str) -> str | None:
-        regions = self.cluster.send_request("GET", "/v1/regions", timeout_s=6, is_recorded=False).get("regions", [])
-        return next((item["state"] for item in regions if item["region"] == region), None)
-
-    def run_restore(self, sites: list[str]) -> bool:
-        result = self.cluster.run_cli("archive", "restore", "--site", ",".join(sites), is_checked=False)
-        self.cluster.record_entry("note", restore_status=result.returncode, output=(result.stdout + result.stderr)[-400:])
-        return result.returncode == 0
-
     def lose_sites(self, workload: Workload, sites: list[str]) -> None:
         cluster, regions = self.cluster, [site for site in sites if site != "center"]
-        node_ids = [node_id for site in sites for node_id in cluster.node_ids[site]]
         for site in sites:
             cluster.record_entry("fault", action="lose_site", site=site, node_ids=cluster.node_ids[site], duration_s=0)
         recovery_point = self.find_recovery_point(sites, time.time())
-        for node_id in node_ids:
-            cluster.processes[node_id].kill()
-        for node_id in node_ids:
-            cluster.kill_node(node_id)
-            cluster.erase_disk(node_id)
-            cluster.saved_directories.pop(node_id, None)
-        loss_time = cluster.record_entry("site_loss", sites=sites, recovery_point=recovery_point)["time"]
-        require_condition(wait_until(partial(self.run_restore, sites), RESTORE_TIMEOUT_S, 2), f"sites={sites} were not restored")
-        for node_id in node_ids:
-            cluster.start_node(node_id)
-        for region in regions:
-            require_condition(
-                wait_until(lambda: self.get_region_state(region) == "needs_rebuild", RESTORE_TIMEOUT_S, 1),
-                f"region={region} needs no rebuild",
-            )
-            path = f"/v1/regions/{region}/rebuild?exemptions_reconciled=true&scheduled_events=keep"
-            self.cluster.send_required("POST", path, operation="rebuild")
-        require_condition(
-            wait_until(lambda: all(map(cluster.is_node_ready, node_ids)), RESTORE_TIMEOUT_S, 1), f"sites={sites} are not ready"
+        loss_time = restore_sites(
+            cluster, sites, partial(cluster.record_entry, "site_loss", sites=sites, recovery_point=recovery_point)
         )
         for site in sites:
             cluster.record_entry("ready", site=site, action="lose_site", recovery_s=round(time.time() - loss_time, 1))
