@@ -9,7 +9,7 @@
 **Fix.** The list computes the total from the present events. An approval carries the total that was shown, by default that of the request, and the state machine refuses a higher one; the dialog then shows the new one. An amend of the event withdraws
 its held amends. Comparing revisions was rejected, because the rebalancer raises them too. The dialog names every filter, the present target, the hard end and the expiry.
 
-**Not fixed.** The dialog has no capacity or count of homes, and says only that the requester confirmed the warnings.
+The capacity and the homes came with [the dialog's preview](console-reviews-differ-from-events.md).
 
 **Cost.** A program that approves must pass `total_mw` if the total has risen. A held request stores its proposed event.
 

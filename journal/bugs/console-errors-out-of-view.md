@@ -13,6 +13,8 @@
 | Back discarded the file | | It returns to the form |
 | Ten requests and overrides covered 515 of 657 px | One banner each | More than two collapse to a line. An override has its time |
 | An ended request kept Approve; the author was not told of the wait | | Only Reject is offered. Previews have `approval_total_mw`, and the event's page says that it waits |
+| An approver with the other kind of sign-in was told to give an override reason, without a field for it | Only the author got that field | The refusal adds it |
+| At 1,366 px, Stop all moved to a second row with a long verdict | The top bar wrapped | The user's name shrinks instead |
 | The end of a sign-in dropped an open dialog | The page reloaded | It asks for a token above the dialog, on an opaque backdrop |
 | The sign-in page lacked its site, and lost single sign-on after one failed request | | It names the site, and asks until the center answers |
 | `token revoke oidc-…` said "Unknown" | | It names the remedy at the provider |

@@ -13,6 +13,7 @@
 | A plan's axis was in another region's zone, without a label | The chart took the first region's zone | It takes the event's, and every time axis names its zone |
 | A cancelled event showed a step that it never reached | `target_mw` was the highest step | It is the highest that had begun |
 | "2.040 MW, of which 2.095 estimated" | Noise made the metered part negative | The status limits the part to the whole |
+| The top bar said "No event running" above a new event's page, for one poll | Only the list added live events | The page's answer does too |
 | A planned rebound stood under the measured chart | No label | It has one |
 | A stepped event got no warning of its duplicate | Its first step was compared with the other's peak | The center's descriptions of both are compared |
 

@@ -12,6 +12,6 @@
 
 **Cost.** Every sign-in asks for credentials. A replaced refresh token works at its node until the client has used the successor, for at most 12 hours. A bearer token stays valid for its remaining minutes after the sign-out.
 
-**Not fixed.** If a node stops between the provider's rotation and its own answer, the user signs in again. An expired sign-in still reloads the page.
+**Not fixed.** If a node stops between the provider's rotation and its own answer, the user signs in again.
 
 **Test.** `SignOnTest.staysSignedInThroughFaultsOfTheProviderUntilTheSignOut`.

@@ -45,11 +45,12 @@ export function openApproveDialog(context, approval) {
   const isOverride = isOwnRequest(context, approval);
   // Only a refusal replaces what is shown, so that the total cannot change just before the click.
   let shown = approval;
+  let needsReason = isOverride;
   openChangeDialog(context, {
     title: isOverride ? "Dispatch without a second approver?" : `Approve the request for ${approval.event_id}?`,
     renderDetails: () => [
       review.renderReview(shown),
-      isOverride && [
+      needsReason && [
         renderCallout("warning", "An emergency override is audited and raises an alert."),
         renderField("Reason", { ...TEXT_INPUT, name: "reason", required: true }),
       ],
@@ -57,7 +58,9 @@ export function openApproveDialog(context, approval) {
     confirmLabel: isOverride ? "Override and dispatch" : "Approve and dispatch",
     subject: `Approval for ${approval.event_id}`,
     resource: review.preview,
-    onRefused: async () => {
+    onRefused: async (error) => {
+      // Only the center knows whether the author signed in as the approver did.
+      needsReason ||= error?.message.includes("override reason") === true;
       /** @type {Api.ApprovalPage} */
       const page = await context.api.readJson("v1/approvals?limit=1000").catch(() => ({ items: [] }));
       shown = page.items.find((item) => item.approval_id === approval.approval_id) ?? shown;

@@ -37,7 +37,7 @@ import { renderForm } from "../views/forms.js";
  * @property {Refreshable} [resource] refreshed while the dialog is open
  * @property {() => string[]} [getWarnings] the guards' warnings, if they are known beforehand
  * @property {() => Promise<void>} [checkPrecondition] if it rejects, no new request is sent
- * @property {() => Promise<void>} [onRefused] updates the details, before the operator can confirm again
+ * @property {(error: Error | undefined) => Promise<void>} [onRefused] updates the details, before the operator can confirm again
  * @property {(response: Api.OperationResponse) => void} [onCommitted]
  */
 
@@ -137,7 +137,7 @@ export function openChangeDialog(context, change, onBack) {
     await completion;
     if (!submission.response && !submission.isOutstanding()) {
       submissions.releaseIntent(intent);
-      await change.onRefused?.();
+      await change.onRefused?.(submission.error);
     }
     hasSent = true;
   };

@@ -136,6 +136,7 @@ function showOutcome(context, fileName, report, pendingRegions) {
     );
     if (remaining.length < (pendingRegions?.length ?? 0) && context.notice?.updater === updater) {
       showOutcome(context, fileName, report, remaining.length > 0 ? remaining : undefined);
+      context.refreshData(true);
     }
   };
   /** @type {import("../core/context.js").Refreshable | undefined} */

@@ -88,6 +88,10 @@ export class Monitor {
       /** @type {Api.EventStatus} */
       const status = await this.#api.readJson(encodePath`v1/events/${eventId}?after_round=${history.afterRound}`);
       history.mergeRounds(status.regions);
+      // A page can learn of a new event before the list does.
+      if (status.event.state === "active") {
+        this.#watchEvents([eventId]);
+      }
       return { status, history };
     };
     const resource =

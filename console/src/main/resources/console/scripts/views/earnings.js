@@ -49,7 +49,7 @@ export function renderEarnings(context, earnings, devices) {
 }
 
 /**
- * Returns what keeps events from selecting the device now, and whether one has commanded it.
+ * Returns what keeps events from selecting the device now.
  *
  * @param {Api.DeviceDetails} device
  */
@@ -62,7 +62,6 @@ function explainAbsence({ device_id: deviceId, live }) {
     kinds.includes("exemption") && "is exempt",
     (kinds.includes("opt_out") || live.is_opted_out_locally) && "is opted out",
     live.is_disqualified && "has a disqualified meter",
-    live.commands.length + live.missing_history_regions.length === 0 && "was commanded by no event",
   ].filter(Boolean);
   return causes.length > 0 ? `Device ${deviceId} ${causes.join(", and ")}.` : [];
 }

@@ -163,6 +163,7 @@ function renderMeasurement(context, status) {
 /** @param {Api.EventStatus} status */
 function renderCounts(status) {
   const { assigned_count: assignedCount, confirmed_count: confirmedCount } = status;
+  const isPrecooling = status.event.state === "scheduled" && status.event.load_shape?.precool_s;
   return renderFigures([
     ["Selected", formatEventCount(status, "selected_count"), "by any round"],
     [
@@ -175,7 +176,11 @@ function renderCounts(status) {
       formatEventCount(status, "confirmed_count"),
       assignedCount > 0 && `${formatPercent(confirmedCount, assignedCount)} of commanded`,
     ],
-    ["Curtailed", formatEventCount(status, "curtailed_count"), "as last reported"],
+    [
+      isPrecooling ? "Pre-cooling or curtailed" : "Curtailed",
+      formatEventCount(status, "curtailed_count"),
+      "as last reported",
+    ],
     ["Opted out", formatEventCount(status, "opted_out_count"), "since selection"],
     ["Releases unconfirmed", formatEventCount(status, "unconfirmed_release_count")],
   ]);

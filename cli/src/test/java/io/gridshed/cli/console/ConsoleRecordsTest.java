@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import io.gridshed.client.operator.DeviceDetails;
 import java.io.IOException;
@@ -98,6 +99,8 @@ class ConsoleRecordsTest extends ConsoleFixture {
             tab.awaitText("main", "Proof of home " + device.homeId(), "The revenue meter of home " + device.homeId());
         }
         tab.saveScreenshot("proof-premises");
+        assertThat(cluster.runCli("results proof premises", devices.getLast().deviceId()))
+                .contains("revenue meter of home " + devices.getLast().homeId());
         tab.page.route("**/regions/north/versions/*/pages/**", Route::abort);
         tab.openPage("result?event=premises");
         tab.awaitText("main", "No rows from north");
@@ -150,8 +153,8 @@ class ConsoleRecordsTest extends ConsoleFixture {
     }
 
     @Test
-    void showsTheActionOfAHomeInACancelRamp() throws IOException {
-        startEvent("ramp", "--target-mw 0.05 --setpoint-offset-celsius 2.5");
+    void showsTheActionOfAHomeAndTheFallingCountInACancelRamp() throws IOException {
+        startEvent("ramp", "--target-mw 0.2 --setpoint-offset-celsius 2.5");
         cluster.runCli("event cancel ramp --ramp 7m");
         DeviceDetails device = listCommandedDevices("ramp").stream()
                 .filter(candidate -> candidate.live().curtailment() != null)
@@ -168,6 +171,9 @@ class ConsoleRecordsTest extends ConsoleFixture {
         tab.saveScreenshot("home-ramp");
         tab.openPage("event?event=ramp");
         tab.awaitText(".verdict", "Cancel ramp");
+        Locator commanded = tab.page.locator("dt:text-is('Commanded now') + dd");
+        int commandedCount = Integer.parseInt(commanded.textContent());
+        tab.page.waitForCondition(() -> Integer.parseInt(commanded.textContent()) < commandedCount);
         tab.saveScreenshot("event-ramp");
     }
 

@@ -259,6 +259,29 @@ class ConsoleReviewTest extends ConsoleFixture {
     }
 
     @Test
+    void leavesARestoreWindowThatAFeederLimitLengthensToTheCenter() throws IOException {
+        String feeder =
+                cluster.center.getDevice(cluster.findDeviceId(_ -> true)).feeder();
+        cluster.runCli(
+                "feeder import", writeFile("feeders.csv", "feeder,max_rebound_mw\n%s,0.001\n".formatted(feeder)));
+        try {
+            openForm(Map.of("Target (MW)", "0.2"));
+            tab.clickButton("Preview");
+            tab.clickButton("Create event…");
+            tab.awaitText(DIALOG, "Feeder limits set the restore window");
+
+            assertThat(tab.page
+                            .waitForRequest("**/v1/events", this::confirmReview)
+                            .postData())
+                    .doesNotContain("restore_window_s");
+            tab.awaitCount(".verdict", 1);
+        } finally {
+            cluster.runCli(
+                    "feeder import", writeFile("feeders.csv", "feeder,max_rebound_mw\n%s,none\n".formatted(feeder)));
+        }
+    }
+
+    @Test
     void warnsOfASecondEventWithTheSameSteps() {
         var fields = Map.of("Start", "2090-07-01T17:00", "Later steps", "17:30, 0.05");
         openForm(fields);

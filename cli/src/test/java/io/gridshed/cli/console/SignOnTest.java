@@ -111,6 +111,16 @@ class SignOnTest {
                                         .asText())
                         .out())
                 .contains("refused", "single sign-on");
+        try (ConsoleTab local = browser.openTab(consoleUrl)
+                .signIn(cluster.directory.getSecrets().readAdministratorToken())) {
+            local.clickButton("Approve");
+            local.confirmDialog();
+            local.awaitText("dialog", "did not take effect", "give an override reason");
+            local.fillField("Reason", "frequency");
+            local.saveScreenshot("sign-on-other-kind");
+            local.confirmDialog();
+            local.awaitText(".alerts", "emergency override");
+        }
     }
 
     private void awaitRenewal(ConsoleTab tab, String faultName) throws IOException {

@@ -9,6 +9,7 @@ import io.gridshed.client.operator.DeviceDetails.Curtailment;
 import io.gridshed.client.operator.DeviceDetails.Phase;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.proto.ActionSettings;
@@ -20,6 +21,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.OwnershipList;
 import io.gridshed.core.region.proto.OwnershipPeriod;
+import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class DeviceStatusReaderTest {
     private static final Instant START = Instant.parse("2027-07-01T17:00:00Z");
@@ -66,6 +69,17 @@ class DeviceStatusReaderTest {
         assertThat(getCurtailment().phase()).isEqualTo(Phase.SCHEDULED);
         assertThat(getLiveState().commands().getFirst().time()).isEqualTo(now);
         assertThat(getLiveState().commands().getFirst().start()).isEqualTo(START);
+    }
+
+    @Test
+    void reportsADisqualifiedMeter() {
+        assertThat(getLiveState().isDisqualified()).isFalse();
+
+        control.applyEntry(control.createEntry()
+                .setPresence(PresenceEntry.newBuilder()
+                        .setDisqualifiedDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(0)))));
+
+        assertThat(getLiveState().isDisqualified()).isTrue();
     }
 
     @Test
