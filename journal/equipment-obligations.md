@@ -28,4 +28,4 @@ Independent tests found about 25 bugs behind the vendors' connectors. Nearly all
 - A process that is paused between its last check and its socket write can still write one old command, as a node can.
 - A vendor can apply a request that it has queued after a later release, until the next poll. The API has no way to withdraw or fence one, so the exemption stays `pending` for the request's lifetime.
 - An import with a group's own connector is taken as true. If the vendor has yet to take the device out, nothing in OpenADR shows that.
-- A former region's batch adapter that has yet to learn of a move can release the device once. The new region's adapter repeats its command.
+- A former region's batch adapter that is cut off from its cell can release a moved device once. The new region's adapter repeats its command.

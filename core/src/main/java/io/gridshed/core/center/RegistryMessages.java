@@ -6,6 +6,7 @@ import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Fence;
@@ -88,8 +89,8 @@ public final class RegistryMessages {
                     .clearRestrictions()
                     .setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId));
             // A restored cell may answer with a record from its backup, whose opt-out is that of a replaced unit.
-            if (record.getDevice().getKeyGeneration()
-                    != directory.getKeyGeneration(directory.findDeviceIndex(deviceId))) {
+            if (record.getDevice().getKeyGeneration() != directory.getKeyGeneration(directory.findDeviceIndex(deviceId))
+                    && OptOutReports.isBoundToKey(directory.getRecord(directory.findDeviceIndex(deviceId)))) {
                 reduced.clearOptOutCounter().clearIsOptedOutLocally();
             }
             for (Restriction restriction : record.getRestrictionsList()) {

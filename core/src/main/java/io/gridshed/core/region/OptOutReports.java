@@ -1,5 +1,9 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.format.StateVersion;
+import io.gridshed.core.region.proto.DeviceRecord;
+
 /** The order of the opt-out states that one device reports. */
 public final class OptOutReports {
     /** 2020-01-01. A timed counter lasts until 2088. */
@@ -14,6 +18,16 @@ public final class OptOutReports {
     public static int toTimedCounter(long timeMillis, boolean isOptedOut) {
         return Integer.MIN_VALUE
                 | Math.clamp(timeMillis / 1000 - TIME_ORIGIN_SECONDS + (isOptedOut ? 1 : 0), 0, Integer.MAX_VALUE);
+    }
+
+    /** Returns whether a new key means a new unit, which counts from 0. A vendor's device uses no key. */
+    public static boolean isBoundToKey(DeviceRecord device) {
+        return device.getExpiryEnforcer() != ExpiryEnforcer.VENDOR.ordinal();
+    }
+
+    /** Version 5 forgot every device's opt-out with its key. */
+    static boolean isBoundToKey(DeviceRecord device, StateVersion version) {
+        return version.isVersion5() || isBoundToKey(device);
     }
 
     public static boolean isTimed(int counter) {

@@ -195,8 +195,9 @@ final class OwnershipApplier {
 
     private void adoptLocalOptOut(int deviceIndex, TransferRecord record) {
         // A redirect may have brought a newer key, whose unit has its own opt-out counter.
-        boolean isCurrentKey =
-                record.getDevice().getKeyGeneration() == data.devices.getValue(DeviceField.KEY_GENERATION, deviceIndex);
+        boolean isCurrentKey = !OptOutReports.isBoundToKey(record.getDevice(), data.version)
+                || record.getDevice().getKeyGeneration()
+                        == data.devices.getValue(DeviceField.KEY_GENERATION, deviceIndex);
         data.devices.setValue(
                 DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
         data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);

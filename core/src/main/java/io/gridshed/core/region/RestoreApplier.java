@@ -40,7 +40,8 @@ final class RestoreApplier {
             if (deviceIndex != DeviceIdTable.NOT_FOUND && !data.registry.isOwned(deviceIndex)) {
                 TransferRecord transfer =
                         data.devices.findOwnership(deviceIndex).orElseThrow().getTransferRecord();
-                if (transfer.getDevice().getKeyGeneration() != record.getKeyGeneration()) {
+                if (transfer.getDevice().getKeyGeneration() != record.getKeyGeneration()
+                        && OptOutReports.isBoundToKey(record, data.version)) {
                     transfer = transfer.toBuilder()
                             .clearOptOutCounter()
                             .clearIsOptedOutLocally()

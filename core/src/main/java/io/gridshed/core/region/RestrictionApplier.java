@@ -85,7 +85,7 @@ final class RestrictionApplier {
     /** Forgets the opt-out state of each device whose key {@code records} replace, since a new unit counts from 0. */
     void resetLocalOptOuts(List<DeviceRecord> records) {
         for (DeviceRecord record : records) {
-            int deviceIndex = record.getKeyGeneration() == 0
+            int deviceIndex = record.getKeyGeneration() == 0 || !OptOutReports.isBoundToKey(record, data.version)
                     ? DeviceIdTable.NOT_FOUND
                     : data.registry.findDeviceIndex(record.getDeviceId());
             if (deviceIndex != DeviceIdTable.NOT_FOUND
