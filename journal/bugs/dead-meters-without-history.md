@@ -21,13 +21,14 @@ On seed 41, `field` and `all-zero` gave the same figures before and after. The e
 **Tried.** Excluding every thermostat until it has run, whatever the others do. That gave a peak of 104.6%, but on a healthy fleet it deepened the dip after a
 decrease from 98.9% to 95.3% (one seed). So the rule applies only where most are idle.
 
-**What remains.** Meters that fail after they have connected, and dead meters too few to make most thermostats idle, still hide shed until a day of readings
-exists. The [margin](live-interval-too-narrow.md) now includes that shed.
+**Meters that fail after connecting.** The rule now also applies at each full scan at which most thermostats are idle, one runs, and no open event has selected a device.
+With 20,000 devices and seeds 1 and 2, the true shed in minute 10 fell from 180% and 189% to 95% and 96%. `physical` gave the same figures as before, and on a day of 29 °C the same quote.
+It must not apply during an event, where it would leave only the running controls to be selected, and so bias both arms.
 
-Applying the rule again whenever most thermostats have become idle was considered, and not built. It would catch only a failure of about half of all meters at once, before
-an event and on a region's first day, and on a healthy fleet it would exclude the idle ones each evening.
+**What remains.** Meters that fail during an event, and dead meters too few to make most thermostats idle, still hide shed until a day of readings
+exists. The [margin](live-interval-too-narrow.md) now includes that shed.
 
 **Cost.** On its first day, a region in which most thermostats are idle counts them as candidates only once they have run. A region in which none has ever
 run shows a low capacity instead of the alarm `no_reported_load`.
 
-**Test.** `FieldControlTest.holdsTargetWithDeadMetersAndNoHistory`. `holdsTargetWithMetersThatFailAfterConnectingAndNoHistory` is expected to fail. The two tests of the alarms now let their meters fail after connecting.
+**Test.** `FieldControlTest.holdsTargetWithDeadMetersAndNoHistory` and `holdsTargetWithMetersThatFailAfterConnectingAndNoHistory`. `holdsTargetWithMetersThatFailDuringTheEventAndNoHistory` is expected to fail. In the test of the alarm `dead_meters`, they fail after the first round.

@@ -5,10 +5,14 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.ApprovalTable;
+import io.gridshed.core.center.EventAmendment;
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.HeldRequest;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +32,20 @@ record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
                                         : operation.getCreateEvent().getEvent().getEventId())
                         .setIsAmend(operation.hasAmendEvent())
                         .setRequestJson(Mappers.JSON.valueToTree(request).toString())
-                        .setExpiresMillis(
-                                replica.getEpochMillis() + settings.timeout().toMillis()))));
+                        .setExpiresMillis(Math.min(
+                                replica.getEpochMillis() + settings.timeout().toMillis(),
+                                findStepEndMillis(operation.getAmendEvent()))))));
+    }
+
+    /** Returns the end of the step whose target {@code amend} changes, after which it would change another, or else the latest time. */
+    private long findStepEndMillis(AmendEvent amend) {
+        long nowMillis = replica.getEarliestEpochMillis();
+        return replica.readState(state -> state.getEvents().findEvent(amend.getEventId()))
+                .filter(event -> amend.hasTargetWatts() && event.getStepsCount() > 0)
+                .flatMap(event -> EventSteps.findShedStep(
+                        EventAmendment.previewAmend(event, amend, nowMillis).getStepsList(), nowMillis))
+                .map(EventStep::getEndMillis)
+                .orElse(Long.MAX_VALUE);
     }
 
     static void expireRequest(CenterReplica replica, HeldRequest held) {

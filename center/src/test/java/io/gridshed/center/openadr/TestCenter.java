@@ -116,11 +116,17 @@ final class TestCenter implements Closeable {
     }
 
     TestCenter(Path dataDirectory, String settingsYaml, int regionCount) throws IOException {
+        this(dataDirectory, settingsYaml, regionCount, "{}");
+    }
+
+    /** @param approvalYaml the section {@code settings.approval} */
+    TestCenter(Path dataDirectory, String settingsYaml, int regionCount, String approvalYaml) throws IOException {
         regionNames = List.of("north", "south").subList(0, regionCount);
         directory = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig config = new ClusterLayout(regionNames, ZoneOffset.UTC, 1, 1, 0, 300)
                 .createConfigOnFreePorts()
-                .withSettings("openadr", Mappers.YAML.readTree(settingsYaml));
+                .withSettings("openadr", Mappers.YAML.readTree(settingsYaml))
+                .withSettings("approval", Mappers.YAML.readTree(approvalYaml));
         ClusterInitializer.initializeCluster(directory, config);
         closer.register(
                 RpcServer.startServer(config.getNode("north-1"), directory.getSecrets(), List.of(region))::close);

@@ -11,7 +11,6 @@ import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;
-import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
@@ -167,8 +166,8 @@ public final class EventCommand {
             Instant endTime = startTime == null && event != null
                     ? times.parseAmendedEnd("--end", end, event.start(), event.end())
                     : times.parseTime("--end", end, startTime);
-            Instant scheduledStart = event != null && event.state() == EventState.SCHEDULED ? event.start() : null;
-            List<TargetStep> steps = stepsFile == null ? null : StepFile.readSteps(stepsFile, times, scheduledStart);
+
+            List<TargetStep> steps = stepsFile == null ? null : StepFile.readSteps(stepsFile, times, event);
             var request = new AmendRequest(
                     targetMw,
                     startTime,

@@ -7,11 +7,11 @@ import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.region.EventSteps;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,8 @@ final class StepFile {
 
     private StepFile() {}
 
-    /** A start without a date is on that of the previous row, and in the first row on that of {@code reference} or today. */
-    static List<TargetStep> readSteps(Path file, LocalTimes times, @Nullable Instant reference) throws IOException {
+    /** A start without a date is on that of the previous row, and in the first row today, or the nearest to the {@code amended} event. */
+    static List<TargetStep> readSteps(Path file, LocalTimes times, @Nullable EventSummary amended) throws IOException {
         List<TargetStep> steps = new ArrayList<>();
         try (CsvReader reader = CsvReader.openReader(file, List.of("start", "target_mw"))) {
             Column start = reader.getColumn("start");
@@ -38,8 +38,10 @@ final class StepFile {
                 double targetMw = target.getDouble();
                 try {
                     var step = new TargetStep(
-                            requireNonNull(times.parseTime(
-                                    "start", startText, previous == null ? reference : previous.start())),
+                            previous == null && amended != null
+                                    ? times.parseAmendedStep("start", startText, amended.start(), amended.end())
+                                    : requireNonNull(times.parseTime(
+                                            "start", startText, previous == null ? null : previous.start())),
                             targetMw);
                     step.checkStep(previous);
                     steps.add(step);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.format.InvalidInputException;
@@ -99,27 +100,60 @@ public final class LocalTimes {
         }
     }
 
-    /** Parses an event's new end. A time without a date is on the day of {@code end}, or the day before if that is nearer and after {@code start}.
+    /** Parses an event's new end. A time without a date is on the day of {@code end}, the day before if that is nearer and after {@code start}, or the day after if it is not after {@code start} and that is nearer.
      * It is refused if the event has that time on two days. */
     public @Nullable Instant parseAmendedEnd(String option, @Nullable String text, Instant start, Instant end) {
         Instant sameDay = parseTime(option, text, end);
         if (sameDay == null || !TIME_OF_DAY.matcher(requireNonNull(text)).matches()) {
             return sameDay;
         }
-        Instant nearest = sameDay.isAfter(end.plus(Duration.ofHours(12)))
-                ? parseDayBefore(option, text, start, end, sameDay)
-                : sameDay;
-        Checks.checkInput(
-                !nearest.atZone(getOutputZone()).minusDays(1).toInstant().isAfter(start),
-                "%s='%s' is ambiguous, because the event runs on several days; write it as in '2026-07-01 %s'"
-                        .formatted(option, text, text));
+        Instant nearest = sameDay;
+        if (sameDay.isAfter(end.plus(Duration.ofHours(12)))) {
+            Instant dayBefore = parseOnOtherDay(option, text, end, -1);
+            nearest = dayBefore.isAfter(start) ? dayBefore : sameDay;
+        } else if (!sameDay.isAfter(start) && sameDay.isBefore(end.minus(Duration.ofHours(12)))) {
+            nearest = parseOnOtherDay(option, text, end, 1);
+        }
+        checkSingleDay(!addDays(nearest, -1).isAfter(start), option, text);
         return nearest;
     }
 
-    private Instant parseDayBefore(String option, String text, Instant start, Instant end, Instant sameDay) {
-        Instant dayBefore = requireNonNull(
-                parseTime(option, text, end.atZone(getOutputZone()).minusDays(1).toInstant()));
-        return dayBefore.isAfter(start) ? dayBefore : sameDay;
+    /**
+     * Parses the first of an event's new steps. A time without a date is today, or on the day of a future {@code start}. It is a day
+     * earlier if only that is in the event, and a day later if it precedes {@code start} and that is nearer to the event.
+     */
+    public Instant parseAmendedStep(String option, String text, Instant start, Instant end) {
+        if (!TIME_OF_DAY.matcher(text).matches()) {
+            return requireNonNull(parseTime(option, text));
+        }
+        Instant reference = Comparators.max(start, session.get().time());
+        Instant sameDay = requireNonNull(parseTime(option, text, reference));
+        if (sameDay.isAfter(end) && !addDays(sameDay, -1).isBefore(start)) {
+            return parseOnOtherDay(option, text, reference, -1);
+        }
+        Instant nextDay = addDays(sameDay, 1);
+        if (sameDay.isBefore(start)
+                && Duration.between(end, nextDay).compareTo(Duration.between(sameDay, start)) < 0
+                && sameDay.isBefore(reference.minus(Duration.ofHours(12)))) {
+            return parseOnOtherDay(option, text, reference, 1);
+        }
+        checkSingleDay(!sameDay.isBefore(reference.minus(Duration.ofHours(12))) || nextDay.isAfter(end), option, text);
+        return sameDay;
+    }
+
+    private static void checkSingleDay(boolean isUnambiguous, String option, String text) {
+        Checks.checkInput(
+                isUnambiguous,
+                "%s='%s' is ambiguous, because the event runs on several days; write it as in '2026-07-01 %s'"
+                        .formatted(option, text, text));
+    }
+
+    private Instant parseOnOtherDay(String option, String text, Instant reference, int dayCount) {
+        return requireNonNull(parseTime(option, text, addDays(reference, dayCount)));
+    }
+
+    private Instant addDays(Instant time, int dayCount) {
+        return time.atZone(getOutputZone()).plusDays(dayCount).toInstant();
     }
 
     /** Returns the zone of the first region concerned. Output always states its UTC offset. */

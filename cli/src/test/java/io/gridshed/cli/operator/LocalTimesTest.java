@@ -10,6 +10,8 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LocalTimesTest {
     private final LocalTimes times = new LocalTimes(() -> new Session(
@@ -53,6 +55,38 @@ class LocalTimesTest {
         assertThat(north.parseAmendedEnd("--end", "14:00", start, end)).isEqualTo("2026-07-02T19:00:00Z");
         assertThat(north.parseAmendedEnd("--end", "2026-07-02 23:30", start, end))
                 .isEqualTo("2026-07-03T04:30:00Z");
+    }
+
+    @Test
+    void extendsAnEventPastMidnight() {
+        assertThat(times.selectRegions(List.of("north"))
+                        .parseAmendedEnd(
+                                "--end",
+                                "00:30",
+                                Instant.parse("2026-07-01T19:00:00-05:00"),
+                                Instant.parse("2026-07-01T23:50:00-05:00")))
+                .isEqualTo("2026-07-02T05:30:00Z");
+    }
+
+    /** It is 19:10 on July 1. */
+    @ParameterizedTest
+    @CsvSource({
+        "07-01T19:00, 07-02T02:00, 00:30, 07-02T00:30",
+        "07-01T19:00, 07-01T23:50, 00:30, 07-02T00:30",
+        "07-01T19:00, 07-02T02:00, 18:00, 07-01T18:00",
+        "07-01T06:00, 07-01T22:00, 06:00, 07-01T06:00",
+        "06-30T22:00, 07-01T20:00, 22:00, 06-30T22:00",
+        "07-03T22:00, 07-04T02:00, 00:30, 07-04T00:30",
+        "07-03T17:00, 07-03T20:00, 16:00, 07-03T16:00"
+    })
+    void datesTheFirstAmendedStepNearestToTheEvent(String start, String end, String text, String expected) {
+        assertThat(times.selectRegions(List.of("north"))
+                        .parseAmendedStep("start", text, parseNorthTime(start), parseNorthTime(end)))
+                .isEqualTo(parseNorthTime(expected));
+    }
+
+    private static Instant parseNorthTime(String text) {
+        return Instant.parse("2026-" + text + ":00-05:00");
     }
 
     @Test

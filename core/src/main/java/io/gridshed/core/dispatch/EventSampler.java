@@ -35,7 +35,7 @@ final class EventSampler {
         history = new AssignmentHistory(event, index, settings);
     }
 
-    /** Adds one sample per stratum. What another event selected is in neither arm, unless this one holds it now. */
+    /** Adds one sample per stratum. What another event selected is in neither arm, unless this one holds it now. Nor is a device that has left the region. */
     void sampleStrata(RoaringBitmap selectedByOthers, EventAggregate.Builder aggregate) {
         Strata strata = index.getStrata();
         List<StratumSampler> samplers = IntStream.range(0, strata.getStratumCount())
@@ -57,7 +57,7 @@ final class EventSampler {
 
             if (assigned.get(slot)) {
                 sampler.countAssignedDevice(history.getEffectiveMillis(getLastChange(deviceIndex)));
-            } else if (excluded.get(slot)) {
+            } else if (excluded.get(slot) || !reports.registry().isOwned(deviceIndex)) {
                 return;
             }
             if (!reports.isCovered(deviceIndex)) {

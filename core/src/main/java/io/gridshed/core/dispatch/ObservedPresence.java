@@ -54,7 +54,7 @@ public final class ObservedPresence implements PresenceSource {
     }
 
     /**
-     * Returns the thermostats without history that connected idle while most were idle, and have not run since. Such a one
+     * Returns the thermostats without history that were idle while most were, at their connection or between events, and have not run since. Such a one
      * sheds nothing, or has a dead meter that hides its shed, so leaving it out is right in both cases.
      */
     private RoaringBitmap findUnverifiedThermostats(Presence committed, List<PresenceChanges> partitions) {

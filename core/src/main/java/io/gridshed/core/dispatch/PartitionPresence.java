@@ -44,10 +44,11 @@ final class PartitionPresence {
                 Math.min(MAX_SCAN_INTERVAL_MILLIS, devices.getCardinality() / DEVICES_PER_MILLISECOND_OF_INTERVAL);
         Presence committed = state.getCandidateTable().presence();
         int disqualifiedCount = committed.disqualifiedDevices().getCardinality();
-        if (Math.abs(reports.nowMillis() - scanMillis) >= intervalMillis
+        boolean isFullScan = Math.abs(reports.nowMillis() - scanMillis) >= intervalMillis
                 || !devices.equals(scannedDevices)
                 || Math.abs(disqualifiedCount - scannedDisqualifiedCount)
-                        > RESCAN_FRACTION * state.getRegistry().getDeviceCount()) {
+                        > RESCAN_FRACTION * state.getRegistry().getDeviceCount();
+        if (isFullScan) {
             scannedDisqualifiedCount = disqualifiedCount;
             thermostatCount = 0;
             idleThermostatCount = 0;
@@ -78,10 +79,16 @@ final class PartitionPresence {
         RoaringBitmap removed = Bitmaps.filterBitmap(
                 silent, deviceIndex -> query.getShouldRemoveUncovered() || reports.isCovered(deviceIndex));
         RoaringBitmap added = RoaringBitmap.andNot(reportingDevices, committed.reportingDevices());
-        RoaringBitmap idle = Bitmaps.filterBitmap(added, deviceIndex -> {
-            long measurement = reports.getMeasurement(deviceIndex);
-            return isUncurtailedThermostat(deviceIndex, measurement) && !ThermostatActivity.isRunning(measurement);
-        });
+        RoaringBitmap idle = Bitmaps.filterBitmap(
+                isFullScan && mayHaveNewDeadMeters()
+                        ? RoaringBitmap.andNot(
+                                reportingDevices, reports.observations().getDevicesWithHistory())
+                        : added,
+                deviceIndex -> {
+                    long measurement = reports.getMeasurement(deviceIndex);
+                    return isUncurtailedThermostat(deviceIndex, measurement)
+                            && !ThermostatActivity.isRunning(measurement);
+                });
         RoaringBitmap started = Bitmaps.filterBitmap(
                 RoaringBitmap.and(reportingDevices, committed.disqualifiedDevices()),
                 deviceIndex -> ThermostatActivity.isRunning(reports.getMeasurement(deviceIndex)));
@@ -95,6 +102,16 @@ final class PartitionPresence {
                 .setPower(profiler.toProfile())
                 .setUncoveredCount(silent.getCardinality() - removed.getCardinality())
                 .build();
+    }
+
+    /** Once an event has its arms, leaving out the idle ones among its controls would bias its later selections. */
+    private boolean mayHaveNewDeadMeters() {
+        // If none runs, rounds select none, and their alarm names the cause.
+        return 2 * idleThermostatCount > thermostatCount
+                && idleThermostatCount < thermostatCount
+                && state.getEvents().stream()
+                        .noneMatch(event ->
+                                event.isOpen() && !event.selectedDevices().isEmpty());
     }
 
     private boolean isUncurtailedThermostat(int deviceIndex, long measurement) {

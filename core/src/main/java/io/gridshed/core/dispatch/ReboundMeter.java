@@ -56,7 +56,11 @@ public final class ReboundMeter {
                         index.getHomePairs(observations.state().getRegistry()).estimateVariance(partitions),
                         0,
                         0)
-                .filter(_ -> 2 * comparedCount >= event.selectedDevices().getCardinality());
+                .filter(_ -> 2 * comparedCount
+                        >= Bitmaps.filterBitmap(
+                                        event.selectedDevices(),
+                                        observations.state().getRegistry()::isOwned)
+                                .getCardinality());
         RoundMeasurement.Builder measurement = RoundMeasurement.newBuilder()
                 .setTimeMillis(nowMillis)
                 .setExpiryMillis(Measurements.computeExpiryMillis(nowMillis, settings));

@@ -48,6 +48,7 @@ public final class RoundPlanner {
     private final DeferredAdditions deferrals;
     private final QuoteCache quotes = new QuoteCache();
     private volatile CapacityQuote standingQuote = CapacityQuote.getDefaultInstance();
+    private volatile double availableWatts;
     private volatile @Nullable FleetModel newestModel;
     private volatile long refreshMillis;
     private @Nullable CandidateSurvey quotedSurvey;
@@ -139,16 +140,25 @@ public final class RoundPlanner {
         CandidateSurvey survey = selector.refreshSurvey(nowMillis);
         if (survey != quotedSurvey) {
             EventSpec spec = createEmergency(nowMillis).build();
-            standingQuote = quoteSurvey(
-                    spec,
-                    survey,
-                    selector.findAvailability(spec, survey, nowMillis),
-                    getModel(nowMillis),
-                    nowMillis,
-                    EventPlanner::quoteSupply);
+            Availability availability = selector.findAvailability(spec, survey, nowMillis);
+            Function<Availability, CapacityQuote> quoteDevices = devices ->
+                    quoteSurvey(spec, survey, devices, getModel(nowMillis), nowMillis, EventPlanner::quoteSupply);
+            CapacityQuote quote = quoteDevices.apply(availability);
+            RoaringBitmap curtailed = RoaringBitmap.or(state.getEvents().stream()
+                    .filter(event -> event.isRunning() && CommandTimes.getPlannedBeginMillis(event) <= nowMillis)
+                    .map(RegionEvent::assignedDevices)
+                    .iterator());
+            availableWatts = (curtailed.isEmpty() ? quote : quoteDevices.apply(availability.withoutDevices(curtailed)))
+                    .getCapacityWatts();
+            standingQuote = quote;
             quotedSurvey = survey;
         }
         return survey.scan().eligibleCount();
+    }
+
+    /** Returns the capacity of {@link #getStandingQuote} without the devices that running events already curtail. */
+    public double getAvailableWatts() {
+        return availableWatts;
     }
 
     /** Returns the quote for an emergency of the whole region, as of the last survey that {@link #refreshSurvey} saw. */

@@ -254,7 +254,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         CapacityQuote quote = planner.getStandingQuote();
         if (quote != previousQuote) {
             availablePower = TelemetryValue.newBuilder()
-                    .setWatts(quote.getCapacityWatts())
+                    .setWatts(planner.getAvailableWatts())
                     .setTimeMillis(control.getRegionTimeMillis())
                     .setIsUncertain(quote.getUnreportedRatedWatts() > 0)
                     .build();

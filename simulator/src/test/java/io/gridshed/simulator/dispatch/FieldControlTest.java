@@ -193,9 +193,16 @@ class FieldControlTest {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "Without history, meters that fail after connecting hide their shed, so the event exceeds its target",
+            value = "Without history, meters that fail during an event hide their shed, so it exceeds its target",
             withExceptions = AssertionError.class)
+    void holdsTargetWithMetersThatFailDuringTheEventAndNoHistory() {
+        ClosedLoop loop = startEvent("half-zero", DEVICE_COUNT, TARGET_WATTS, /* doMetersWorkAtFirst= */ true);
+        loop.runUntil(661);
+
+        assertShedRatios(loop, 360, 660, 0.93, 1.05);
+    }
+
+    @Test
     void holdsTargetWithMetersThatFailAfterConnectingAndNoHistory() {
         ClosedLoop loop = connectFleet("half-zero", DEVICE_COUNT, /* doMetersWorkAtFirst= */ true);
         loop.runUntil(60);
@@ -228,12 +235,13 @@ class FieldControlTest {
     @ParameterizedTest
     @CsvSource({"half-zero, true, true", "field, true, false", "half-zero, false, false", "field, false, false"})
     void raisesAlarmForDeadMetersWithoutHistory(String variant, boolean doMetersWorkAtFirst, boolean isExpected) {
-        ClosedLoop loop = connectFleet(variant, 3000, doMetersWorkAtFirst);
-        loop.runUntil(60);
-        loop.submitEvent(loop.createSpec("E1", 300_000, 60, 3600));
-        loop.runUntil(1900);
+        ClosedLoop loop = startEvent(variant, 3000, 300_000, doMetersWorkAtFirst);
+        loop.runUntil(120);
+        // The new leader has not seen the faulty thermostats run.
         loop.regions.get("north").replaceLeader(false);
-        loop.runUntil(1930);
+        loop.runUntil(1960);
+        loop.regions.get("north").replaceLeader(false);
+        loop.runUntil(1990);
 
         assertThat(ClosedLoop.getMeasurement(getEvent(loop))
                         .getAlarmsList()
@@ -346,6 +354,19 @@ class FieldControlTest {
         region.haveMetersFailed = false;
         loop.runUntil(30);
         region.commitPresence();
+        region.haveMetersFailed = true;
+        return loop;
+    }
+
+    /** @param doMetersWorkAtFirst whether the faulty meters fail only after the first round */
+    private static ClosedLoop startEvent(
+            String variant, int deviceCount, double targetWatts, boolean doMetersWorkAtFirst) {
+        ClosedLoop loop = connectFleet(variant, deviceCount, doMetersWorkAtFirst);
+        LoopRegion region = loop.regions.get("north");
+        region.haveMetersFailed = !doMetersWorkAtFirst;
+        loop.runUntil(60);
+        loop.submitEvent(loop.createSpec("E1", targetWatts, 60, 3600));
+        loop.runUntil(61);
         region.haveMetersFailed = true;
         return loop;
     }
