@@ -27,7 +27,7 @@ So 61 Wh of shed were paid 12 Wh if a meter system imported the readings before 
 
 The first version released every device whose confirmation was not logged by its `start_by`. A planner test without confirmations showed the price: at a handover
 that time is 15 s ahead, so one failover would have cost an emergency 87 of its 170 devices for good. The device now enforces `start_by`, and the region waits another minute.
-A cell without a leader for longer than that, just at a handover, still loses those devices.
+A new leader [waits that minute again](bugs/displaced-devices-released-after-failover.md).
 
 ## Cost
 

@@ -157,6 +157,20 @@ class ReconciliationTest {
     }
 
     @Test
+    void saysOfAReachableRegionThatRunsNoCancelledEventThatItOnlyHasToConfirm() {
+        createEvent();
+        reconciler.close();
+        var links = new RegionLinks(context, LONG_TIMEOUT);
+
+        assertThat(CenterServices.createServices(context, createSettings(SHORT_TIMEOUT), leaderReplica, links)
+                        .events()
+                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT)
+                        .detail())
+                .contains("run no cancelled event")
+                .doesNotContain("follows the whole schedule");
+    }
+
+    @Test
     void keepsAnExemptionInFlightWhileTheRegionsStatusCallsFail() throws IOException {
         importRow(services, "d1,north,battery,5,h1\nd2,north,battery,5,h2");
         north.exemptionsInEffect = new CompletableFuture<>();

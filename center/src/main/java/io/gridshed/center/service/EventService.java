@@ -1,11 +1,9 @@
 package io.gridshed.center.service;
 
-import com.google.common.collect.Lists;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
@@ -46,7 +44,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Previews, creates, amends, cancels and reads events. */
@@ -159,8 +156,12 @@ public final class EventService {
                 .setEventId(eventId)
                 .setRampMillis(request.getRampMillis())
                 .setIsImmediate(!request.isRampLimited());
-        return explainPendingCancel(runRequest(
-                caller, "cancel_event", List.of(eventId, request), operation -> operation.setCancelEvents(cancel)));
+        return new PendingCancels(getConfig, replica, links)
+                .explainResponse(runRequest(
+                        caller,
+                        "cancel_event",
+                        List.of(eventId, request),
+                        operation -> operation.setCancelEvents(cancel)));
     }
 
     /** Cancels every event that exists when the request commits. */
@@ -168,23 +169,9 @@ public final class EventService {
         CancelEvents.Builder cancel = CancelEvents.newBuilder()
                 .setRampMillis(request.getRampMillis())
                 .setIsImmediate(!request.isRampLimited());
-        return explainPendingCancel(
-                runRequest(caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel)));
-    }
-
-    private OperationResponse explainPendingCancel(OperationResponse response) {
-        return response.pendingRegions().isEmpty()
-                ? response
-                : response.withAddedDetail(
-                        "Until the cancel arrives, each of these regions follows the whole schedule, also after a gap. To stop it now, send the cancel to its own API: %s."
-                                .formatted(response.pendingRegions().stream()
-                                        .map(region -> "--site %s, or %s"
-                                                .formatted(
-                                                        region,
-                                                        Lists.transform(
-                                                                getConfig.get().getSiteNodes(region),
-                                                                NodeConfig::getOperatorUri)))
-                                        .collect(Collectors.joining("; "))));
+        return new PendingCancels(getConfig, replica, links)
+                .explainResponse(runRequest(
+                        caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel)));
     }
 
     /**

@@ -98,8 +98,7 @@ record EntryApplier(RegionData data) {
             data.programs.startDueSeasons(context);
         }
         var lifecycle = new EventLifecycle(data, context);
-        RestoredEvents.listAdvancingEvents(data)
-                .forEach(tracked -> lifecycle.advanceEvent(tracked, advance.getIsElapsedTimeInDoubt()));
+        RestoredEvents.listAdvancingEvents(data).forEach(tracked -> lifecycle.advanceEvent(tracked, advance));
     }
 
     private ControlResult resetTime(EntryContext context, ControlEntry entry) {

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.Lists;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSchedule;
@@ -225,7 +226,7 @@ final class EventLifecycle {
     }
 
     /** Returns whether {@link #advanceEvent} would change the unfinished event at {@code timeMillis}. */
-    static boolean isWorkDue(RegionData data, TrackedEvent tracked, long timeMillis) {
+    static boolean isWorkDue(RegionData data, TrackedEvent tracked, long timeMillis, AdvanceTimeEntry advance) {
         return timeMillis >= getFinishMillis(data, tracked)
                 || isEndDue(tracked.event(), timeMillis)
                 || isStepDue(tracked.event(), timeMillis)
@@ -233,7 +234,7 @@ final class EventLifecycle {
                 || isRenewalDue(tracked, timeMillis)
                 || !Precooling.findDueDevices(tracked.event(), timeMillis).isEmpty()
                 || RoaringBitmap.intersects(
-                        tracked.findDevicesToRelease(timeMillis),
+                        tracked.findDevicesToRelease(timeMillis, advance.getAwaitsConfirmations()),
                         tracked.event().assignedDevices());
     }
 
@@ -246,9 +247,10 @@ final class EventLifecycle {
     }
 
     /** Does what is due for an unfinished event. */
-    void advanceEvent(TrackedEvent original, boolean isElapsedTimeInDoubt) {
+    void advanceEvent(TrackedEvent original, AdvanceTimeEntry advance) {
+        boolean isElapsedTimeInDoubt = advance.getIsElapsedTimeInDoubt();
         long timeMillis = context.timeMillis();
-        if (!isElapsedTimeInDoubt && !isWorkDue(data, original, timeMillis)) {
+        if (!isElapsedTimeInDoubt && !isWorkDue(data, original, timeMillis, advance)) {
             return;
         }
         TrackedEvent tracked = isElapsedTimeInDoubt ? suspendRenewals(original) : original;
@@ -280,7 +282,7 @@ final class EventLifecycle {
         }
         tracked = data.events.releaseDevices(
                 tracked,
-                tracked.findDevicesToRelease(timeMillis),
+                tracked.findDevicesToRelease(timeMillis, advance.getAwaitsConfirmations()),
                 AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT,
                 context);
         RoaringBitmap precooled = RoaringBitmap.and(

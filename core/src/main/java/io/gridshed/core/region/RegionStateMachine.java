@@ -14,6 +14,7 @@ import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EarlierResults;
@@ -140,17 +141,17 @@ public final class RegionStateMachine implements RegionState {
 
     /** Returns whether an {@code AdvanceTimeEntry} at {@code timeMillis} would change anything. */
     public boolean isWorkDue(long timeMillis) {
-        return isWorkDue(timeMillis, /* isTimeUnconfirmed= */ false);
+        return isWorkDue(timeMillis, AdvanceTimeEntry.getDefaultInstance());
     }
 
-    /** @param isTimeUnconfirmed as in {@code AdvanceTimeEntry} */
-    public boolean isWorkDue(long timeMillis, boolean isTimeUnconfirmed) {
+    /** Returns whether {@code advance} would change anything at {@code timeMillis}. */
+    public boolean isWorkDue(long timeMillis, AdvanceTimeEntry advance) {
         RegionData currentData = data;
-        return (!isTimeUnconfirmed
+        return (!advance.getIsTimeUnconfirmed()
                         && (currentData.restrictions.isEndDue(timeMillis)
                                 || currentData.programs.isSeasonDue(timeMillis)))
                 || RestoredEvents.listAdvancingEvents(currentData).stream()
-                        .anyMatch(tracked -> EventLifecycle.isWorkDue(data, tracked, timeMillis));
+                        .anyMatch(tracked -> EventLifecycle.isWorkDue(data, tracked, timeMillis, advance));
     }
 
     @Override

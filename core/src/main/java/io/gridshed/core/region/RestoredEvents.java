@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
@@ -54,8 +55,8 @@ record RestoredEvents(RegionData data, EntryContext context) {
                 released =
                         EventStore.recordRelease(tracked, assigned, AssignmentCause.ASSIGNMENT_CAUSE_REBUILD, rebuild);
             }
-            if (EventLifecycle.isWorkDue(data, released, context.timeMillis())) {
-                new EventLifecycle(data, rebuild).advanceEvent(released, /* isElapsedTimeInDoubt= */ false);
+            if (EventLifecycle.isWorkDue(data, released, context.timeMillis(), AdvanceTimeEntry.getDefaultInstance())) {
+                new EventLifecycle(data, rebuild).advanceEvent(released, AdvanceTimeEntry.getDefaultInstance());
             } else {
                 data.events.putEvent(released);
             }

@@ -28,9 +28,11 @@ record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMa
     }
 
     /** Returns the devices that have reached their duration limit, or have passed their {@code start_by} unconfirmed. */
-    RoaringBitmap findDevicesToRelease(long timeMillis) {
-        return RoaringBitmap.or(
-                findExhaustedDevices(timeMillis), event.periods().findOverdueDevices(timeMillis));
+    RoaringBitmap findDevicesToRelease(long timeMillis, boolean awaitsConfirmations) {
+        return awaitsConfirmations
+                ? findExhaustedDevices(timeMillis)
+                : RoaringBitmap.or(
+                        findExhaustedDevices(timeMillis), event.periods().findOverdueDevices(timeMillis));
     }
 
     /** Returns when the event resumed for its present occurrence, or 0 in its first. */

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The program limits of devices that miss a command or receive it late. */
@@ -272,9 +271,6 @@ class OfflineUsageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A displaced device is released if its confirmation is not logged within a minute of its start_by",
-            withExceptions = AssertionError.class)
     void keepsADisplacedDeviceThroughALongTimeWithoutALeader() {
         north.deliverEvent(
                 createSpec("E1", 1).setEndMillis(START_MILLIS + 20_000).setRestoreWindowMillis(0));
@@ -284,7 +280,8 @@ class OfflineUsageTest {
         verify(north.addDevices("E2", 0).getAddedCount() == 1, "E2 has not displaced E1");
 
         // The device confirms at once, but no leader logs that for 90 s.
-        north.advanceBy(Duration.ofSeconds(90));
+        north.nowMillis += 90_000;
+        north.applyEntry(entry -> entry.getAdvanceTimeBuilder().setAwaitsConfirmations(true));
         north.confirmStates(0);
         north.addDevices("E2", 0);
 

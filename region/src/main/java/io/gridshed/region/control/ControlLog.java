@@ -77,6 +77,7 @@ public final class ControlLog implements ControlPlane {
     private final EffectTracker effects;
     private volatile Supplier<CompletableFuture<Void>> sendFence = () -> CompletableFuture.completedFuture(null);
     private final SendWindowAdjuster sendWindow;
+    private final LeadershipTimer leadership;
     private final SequenceGate sequenceGate;
     private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
     private volatile BooleanSupplier isRetired = () -> false;
@@ -97,6 +98,7 @@ public final class ControlLog implements ControlPlane {
         this.observations = observations;
         this.timeSource = timeSource;
         sendWindow = new SendWindowAdjuster(timeSource);
+        leadership = new LeadershipTimer(timeSource);
         effects = new EffectTracker(state, observations, timeSource);
         sequenceGate = new SequenceGate(
                 change -> appendEntry(entry -> entry.setRegistryChange(change)),
@@ -272,12 +274,12 @@ public final class ControlLog implements ControlPlane {
         }
         adjustSendWindow();
         boolean isInDoubt = clock.isElapsedTimeInDoubt();
-        boolean isUnconfirmed = !clock.isConfirmed();
-        if (timeAppend.isDone()
-                && (isInDoubt || (isLeader() && state.isWorkDue(getRegionTimeMillis(), isUnconfirmed)))) {
-            var advance = AdvanceTimeEntry.newBuilder()
-                    .setIsElapsedTimeInDoubt(isInDoubt)
-                    .setIsTimeUnconfirmed(isUnconfirmed);
+        AdvanceTimeEntry advance = AdvanceTimeEntry.newBuilder()
+                .setIsElapsedTimeInDoubt(isInDoubt)
+                .setIsTimeUnconfirmed(!clock.isConfirmed())
+                .setAwaitsConfirmations(leadership.awaitsConfirmations(isLeader()))
+                .build();
+        if (timeAppend.isDone() && (isInDoubt || (isLeader() && state.isWorkDue(getRegionTimeMillis(), advance)))) {
             timeAppend = logFailure(
                     "a time advance",
                     appendEntry(entry -> entry.setAdvanceTime(advance)).thenRun(clock::clearDoubt));

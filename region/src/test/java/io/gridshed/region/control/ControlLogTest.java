@@ -18,6 +18,7 @@ import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
@@ -320,6 +321,39 @@ class ControlLogTest {
 
         assertThat(state.getAppliedIndex()).isEqualTo(previousIndex + 1);
         assertThat(state.findOptedOutDevices("", state.findOwnedDevices())).containsExactly(0, 1);
+    }
+
+    @Test
+    void releasesAnUnconfirmedDisplacementOnlyAfterAMinuteAsLeader() {
+        control.applyRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(3)
+                        .setPutProgram(Program.newBuilder().setName("rested").setMinRestMillis(3_600_000))
+                        .build())
+                .join();
+        RegistryChange.Builder enrollment = createEnrollment(4, 1).toBuilder();
+        enrollment
+                .getEnrollDevicesBuilder()
+                .getDevicesBuilder(0)
+                .setDeviceId("rested")
+                .setProgram("rested");
+        control.applyRegistryChange(enrollment.build()).join();
+        var _ = control.deliverEvent(createSpec("E3", START_MILLIS));
+        control.appendRound(createFirstRound("E3", 3)).join();
+        var _ = control.deliverEvent(
+                createSpec("E2", START_MILLIS).toBuilder().setPriority(95).build());
+        control.appendRound(createFirstRound("E2", 3)).join();
+        assertThat(state.getShadows().getDesiredState(3).startByMillis()).isPositive();
+        log.setLeader(false);
+        advanceTime(Duration.ofMinutes(5));
+        log.setLeader(true);
+
+        for (int second = 1; second < 60; second++) {
+            advanceTime(Duration.ofSeconds(1));
+        }
+        assertThat(state.getShadows().isCurtailment(3)).isTrue();
+        advanceTime(Duration.ofSeconds(1));
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(state.getShadows().isCurtailment(3)).isFalse();
     }
 
     @Test
