@@ -32,6 +32,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's sender to one follower, which also announces commits at once and notices a follower's lost entries. */
 final class FollowerAppender extends GrpcLogAppender {
+    /**
+     * Longer than {@link #reconnectIfSilent} waits for the largest append. After its own timeout, Ratis sends the entries again
+     * on the same stream, behind the copy that is still on its way.
+     */
+    static final Duration RATIS_APPEND_TIMEOUT = Duration.ofMinutes(3);
+
+    /** The slowest link over which an append of any size completes. */
+    private static final int MIN_BYTES_PER_MILLISECOND = 32;
+
     private static final long NO_INDEX = -1;
 
     private static final Duration TRANSFER_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
@@ -48,6 +57,9 @@ final class FollowerAppender extends GrpcLogAppender {
     private volatile long conflictStep = 1;
     private volatile long probedNextIndex = NO_INDEX;
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
+
+    /** When the slowest link has carried the last append. */
+    private volatile Timestamp transferEndTime = Timestamp.currentTime();
 
     FollowerAppender(
             RaftServer.Division division,
@@ -107,6 +119,8 @@ final class FollowerAppender extends GrpcLogAppender {
         if (request != null) {
             if (request.getEntriesCount() > 0) {
                 maxReceivedBytes = 0;
+                transferEndTime =
+                        Timestamp.currentTime().addTimeMs(request.getSerializedSize() / MIN_BYTES_PER_MILLISECOND);
             }
             announcedCommitIndex = Math.max(announcedCommitIndex, request.getLeaderCommit());
         }
@@ -226,11 +240,14 @@ final class FollowerAppender extends GrpcLogAppender {
     }
 
     /**
-     * Replaces the connections if the follower has been silent for {@code timeout}. After a partition, TCP's own
-     * retransmission backoff would otherwise keep them stalled for up to two minutes. May block for seconds.
+     * Replaces the connections if the follower has been silent, or an append overdue, for {@code timeout}. After a
+     * partition, TCP's own retransmission backoff would otherwise keep them stalled for up to two minutes. Heartbeats have a
+     * connection of their own, and say nothing about that of appends. May block for seconds.
      */
     void reconnectIfSilent(Duration timeout) {
-        if (getSilence().compareTo(timeout) > 0 && lastReconnectTime.elapsedTimeMs() > timeout.toMillis()) {
+        boolean isAppendOverdue = hasPendingDataRequests() && transferEndTime.elapsedTimeMs() > timeout.toMillis();
+        if ((isAppendOverdue || getSilence().compareTo(timeout) > 0)
+                && lastReconnectTime.elapsedTimeMs() > timeout.toMillis()) {
             getServerRpc().handleException(getFollowerId(), new IOException("No reply within " + timeout), true);
             lastReconnectTime = Timestamp.currentTime();
         }

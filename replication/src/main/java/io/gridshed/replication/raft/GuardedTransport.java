@@ -17,6 +17,7 @@ import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -61,6 +62,10 @@ final class GuardedTransport implements ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+        // Votes and leadership transfers have already read this setting, and keep its default.
+        RaftServerConfigKeys.Rpc.setRequestTimeout(
+                division.getRaftServer().getProperties(),
+                RatisSettings.toTimeDuration(FollowerAppender.RATIS_APPEND_TIMEOUT));
         var appender = new FollowerAppender(division, leaderState, follower, snapshots, peers.get(), fatalErrorHandler);
         appenders.put(follower.getId(), appender);
         return appender;

@@ -17,6 +17,8 @@ class SlowFollowerTest {
     /** An injection applies to all groups of the process. No other group appends this value. */
     private static final String VALUE = "slow follower";
 
+    private static final String LARGE_VALUE = "x".repeat(800_000);
+
     /** Each append costs the follower one fsync. */
     @Test
     void sendsTheEntriesThatArriveDuringAnAppendInOneRequest(@TempDir Path directory) throws IOException {
@@ -48,5 +50,47 @@ class SlowFollowerTest {
         } finally {
             CodeInjectionForTesting.remove(APPEND_INJECTION_POINT);
         }
+    }
+
+    /** The entry takes 8 s, which is longer than Ratis's default timeout of an append. */
+    @Test
+    void sendsAnEntryOnceOverASlowLink(@TempDir Path directory) throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
+                var proxy = new StallingProxy(group.getPeers(0, 1, 2))) {
+            group.setBindHost(StallingProxy.TARGET_HOST);
+            group.createAndStart();
+            int leader = group.awaitLeader();
+            int follower = (leader + 1) % 3;
+            proxy.limitRateTo(group.getPeer(follower), LARGE_VALUE.length() / 8);
+
+            group.appendValue(leader, LARGE_VALUE);
+            awaitValueCount(group, follower, 1);
+            group.appendValue(leader, "next");
+            awaitValueCount(group, follower, 2);
+
+            assertThat(proxy.getLimitedBytes()).isLessThan(LARGE_VALUE.length() * 3L / 2);
+        }
+    }
+
+    /** Heartbeats have their own connection, so the follower is never silent. */
+    @Test
+    void replacesAConnectionOnWhichOnlyAnAppendHasStalled(@TempDir Path directory) throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
+                var proxy = new StallingProxy(group.getPeers(0, 1, 2))) {
+            group.setBindHost(StallingProxy.TARGET_HOST);
+            group.createAndStart();
+            int leader = group.awaitLeader();
+            proxy.stallNextLargeWrite();
+
+            group.appendValue(leader, "x".repeat(20_000));
+
+            awaitValueCount(group, (leader + 1) % 3, 1);
+            awaitValueCount(group, (leader + 2) % 3, 1);
+        }
+    }
+
+    private static void awaitValueCount(TestGroup group, int node, int valueCount) {
+        TestGroup.awaitCondition()
+                .until(() -> group.getStateMachine(node).getValues().size() == valueCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.gridshed.replication.LogPeer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,9 +8,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** Forwards each peer's address to the same port of {@link #TARGET_HOST}. A stalled connection stays open and silent. */
@@ -19,6 +23,9 @@ final class StallingProxy implements AutoCloseable {
     private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
     private final Set<Integer> stalledPorts = ConcurrentHashMap.newKeySet();
     private final AtomicInteger stallCount = new AtomicInteger();
+    private final Map<Integer, RateLimiter> byteLimitersByPort = new ConcurrentHashMap<>();
+    private final AtomicLong limitedBytes = new AtomicLong();
+    private final AtomicBoolean shouldStallLargeWrite = new AtomicBoolean();
 
     StallingProxy(List<LogPeer> peers) throws IOException {
         for (LogPeer peer : peers) {
@@ -36,6 +43,20 @@ final class StallingProxy implements AutoCloseable {
     /** Stalls the connections that are open now. */
     void stallConnections() {
         stallCount.incrementAndGet();
+    }
+
+    /** Stalls only the connection that next carries a large message. */
+    void stallNextLargeWrite() {
+        shouldStallLargeWrite.set(true);
+    }
+
+    void limitRateTo(LogPeer peer, int bytesPerSecond) {
+        byteLimitersByPort.put(peer.port(), RateLimiter.create(bytesPerSecond));
+    }
+
+    /** Returns the bytes that have passed a rate limit. */
+    long getLimitedBytes() {
+        return limitedBytes.get();
     }
 
     @Override
@@ -73,9 +94,16 @@ final class StallingProxy implements AutoCloseable {
 
     private void copyBytes(Socket source, Socket destination, BooleanSupplier isStalled) {
         var buffer = new byte[8192];
+        boolean hasStalledWrite = false;
         try (destination) {
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-                if (!isStalled.getAsBoolean()) {
+                RateLimiter limiter = byteLimitersByPort.get(destination.getPort());
+                if (limiter != null && length > 0) {
+                    limiter.acquire(length);
+                    limitedBytes.addAndGet(length);
+                }
+                hasStalledWrite |= length == buffer.length && shouldStallLargeWrite.getAndSet(false);
+                if (!isStalled.getAsBoolean() && !hasStalledWrite) {
                     destination.getOutputStream().write(buffer, 0, length);
                 }
             }
