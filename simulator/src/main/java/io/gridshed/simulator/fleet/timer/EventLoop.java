@@ -29,6 +29,12 @@ public final class EventLoop {
     private static final long MAX_TIMER_PAUSE_MICROS = 50_000;
 
     /**
+     * A loop whose tasks are further behind reads no input. Each datagram becomes tasks, and nodes repeat a push while its
+     * confirmation waits in one, so the tasks would otherwise grow until they fill the heap (journal/overload-collapse.md).
+     */
+    private static final long MAX_TASK_LAG_MILLIS = 100;
+
+    /**
      * The least time between two passes over input, tasks and timers, unless the loop is behind. A wake-up costs as much as
      * several exchanges, and the more datagrams a pass sends, the more of them share a packet.
      */
@@ -204,7 +210,7 @@ public final class EventLoop {
         }
         updateTime();
         long passMicros = nowMicros;
-        boolean hasMoreInput = drainInput();
+        boolean hasMoreInput = getNowMillis() - nextTaskTick > MAX_TASK_LAG_MILLIS || drainInput();
         long dueTick = getNowMillis();
         long turnEndMicros = nowMicros + MAX_TURN_MICROS;
         while (nextTaskTick <= dueTick && nowMicros < turnEndMicros) {
