@@ -81,7 +81,7 @@ final class ReadingUploader {
         } else {
             boolean hasReadings = buffer.getBufferedReadingCount() > 0;
             isDraining &= hasReadings;
-            deadlineMillis = hasReadings ? nowMillis : Long.MAX_VALUE;
+            deadlineMillis = hasReadings && !credit.isSuspension() ? nowMillis : Long.MAX_VALUE;
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A reading store in memory that can be made to fail its commits or to grant no credit. */
 final class MemoryReadingSink implements ReadingSink {
     volatile boolean isFailing;
+    volatile boolean isQueueFull;
     volatile long retentionStartMillis;
     volatile long maxEndMillis = Long.MAX_VALUE;
     volatile long backlogCreditBytes = 1 << 20;
@@ -58,6 +59,11 @@ final class MemoryReadingSink implements ReadingSink {
     @Override
     public long getMaxEndMillis() {
         return maxEndMillis;
+    }
+
+    @Override
+    public boolean isQueueFull(Priority priority) {
+        return isQueueFull;
     }
 
     @Override

@@ -54,6 +54,23 @@ class SyncReadingsTest {
     }
 
     @Test
+    void submitsNoRepetitionWhileItsCommitIsPending() {
+        cell.readings.commitGate = new CompletableFuture<>();
+        appendReading(0);
+        runUntil(() -> cell.readings.submittedChunkCount.get() == 1);
+        appendReading(1);
+        runUntil(() -> cell.requests.stream()
+                        .filter(request -> request.kind() == MessageKind.UPLOAD)
+                        .count()
+                >= 3);
+        assertThat(cell.readings.submittedChunkCount).hasValue(1);
+
+        cell.readings.commitGate.complete(null);
+        runUntil(() -> device.acknowledgedIntervalStarts.size() == 2);
+        assertThat(cell.readings.committedReadings).hasSize(2);
+    }
+
+    @Test
     void repeatsAFailedCommit() {
         cell.readings.isFailing = true;
         appendReading(0);

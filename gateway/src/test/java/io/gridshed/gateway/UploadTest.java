@@ -99,6 +99,18 @@ class UploadTest {
     }
 
     @Test
+    void devicesUploadNoCurrentReadingsWhileTheQueueIsFull() {
+        bufferReadings(3);
+        cell.readings.isQueueFull = true;
+        cell.runFor(60_000);
+        assertThat(cell.requests).noneMatch(request -> request.kind() == MessageKind.UPLOAD);
+
+        cell.readings.isQueueFull = false;
+        cell.runFor(55_000);
+        assertThat(cell.devices).allMatch(device -> device.acknowledgedIntervalStarts.size() >= 3);
+    }
+
+    @Test
     void admitsDevicesInProportionToCredit() {
         bufferReadings(576);
         cell.readings.backlogCreditBytes = 100;

@@ -30,6 +30,16 @@ public interface ReadingSink {
         return true;
     }
 
+    /** Returns whether the log has not caught up with what this node has submitted. Devices' uploads must then be deferred. */
+    default boolean isQueueFull(Priority priority) {
+        return false;
+    }
+
+    /** Returns whether commits are overdue or have recently been, so that a device gains nothing by asking again soon. */
+    default boolean isLogSlow() {
+        return false;
+    }
+
     /**
      * Submits {@code batch}, which the caller must not use afterwards. The sink merges small batches into one commit,
      * so a caller need not wait to fill one. Submitting the same readings again is harmless.

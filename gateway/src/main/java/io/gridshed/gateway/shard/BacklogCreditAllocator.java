@@ -38,6 +38,9 @@ final class BacklogCreditAllocator {
     /** A device that would wait longer asks again at its next keepalive. */
     private static final int MAX_DELAY_MILLIS = 120_000;
 
+    /** The delay outlasts a keepalive interval, so it makes no device sync earlier. */
+    private static final UploadCredit SUSPENSION = new UploadCredit(0, 60_000);
+
     private final ReadingSink sink;
     private final double spacingMillis;
     /** In ascending order of start. A waiting device asks again with each keepalive, and a refusal would revoke its start. */
@@ -56,15 +59,18 @@ final class BacklogCreditAllocator {
     }
 
     UploadCredit grantCredit(int deviceIndex, int bufferedReadingCount, long nowMillis) {
-        return bufferedReadingCount <= UploadCredit.MAX_CURRENT_READING_COUNT
-                ? UploadCredit.NONE
-                : scheduleUpload(deviceIndex, Math.min(bufferedReadingCount, MAX_CHARGED_READING_COUNT), nowMillis);
+        if (bufferedReadingCount > UploadCredit.MAX_CURRENT_READING_COUNT) {
+            return scheduleUpload(deviceIndex, Math.min(bufferedReadingCount, MAX_CHARGED_READING_COUNT), nowMillis);
+        }
+        return bufferedReadingCount > 0 && sink.isQueueFull(ReadingSink.Priority.CURRENT)
+                ? SUSPENSION
+                : UploadCredit.NONE;
     }
 
-    /** Returns no credit, and the time after which the device asks again. */
+    /** Returns no credit, and the time after which the device asks again. While the log is slow, that is its next keepalive. */
     synchronized UploadCredit scheduleRetry(long nowMillis) {
         double retryMillis = Math.max(lastRetryMillis + spacingMillis, (double) nowMillis + MIN_RETRY_DELAY_MILLIS);
-        if (retryMillis - nowMillis > MAX_DELAY_MILLIS) {
+        if (retryMillis - nowMillis > MAX_DELAY_MILLIS || sink.isLogSlow()) {
             return UploadCredit.NONE;
         }
         lastRetryMillis = retryMillis;

@@ -159,17 +159,22 @@ public final class GatewayCore {
                 new ObservationRecorder(
                         clock, barriers, counters, dependencies.control().getState(), digests, slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
-                createUploadBatcher(dependencies, ReadingSink.Priority.CURRENT),
+                createUploadBatcher(dependencies, slots, ReadingSink.Priority.CURRENT),
                 new UnconfirmedCommands(dependencies.control().getState(), digests.getObservations()));
         return new GatewayShard(settings, clock, barriers, counters, slots, sessions, budget, handlers);
     }
 
     private BacklogWorker createBacklogWorker(GatewayDependencies dependencies, DeviceSlots slots) {
         return new BacklogWorker(
-                settings, clock, counters, slots, createUploadBatcher(dependencies, ReadingSink.Priority.BACKLOG));
+                settings,
+                clock,
+                counters,
+                slots,
+                createUploadBatcher(dependencies, slots, ReadingSink.Priority.BACKLOG));
     }
 
-    private UploadBatcher createUploadBatcher(GatewayDependencies dependencies, ReadingSink.Priority priority) {
+    private UploadBatcher createUploadBatcher(
+            GatewayDependencies dependencies, DeviceSlots slots, ReadingSink.Priority priority) {
         return new UploadBatcher(
                 clock,
                 barriers,
@@ -177,6 +182,7 @@ public final class GatewayCore {
                 dependencies.control().getState(),
                 credits,
                 dependencies.readingSink(),
+                slots,
                 priority);
     }
 

@@ -98,7 +98,7 @@ public final class GatewayShard implements Worker {
         optOuts = handlers.optOuts();
         syncs = handlers.syncs();
         uploads = handlers.uploads();
-        syncReadings = new SyncReadings(uploads, slots);
+        syncReadings = new SyncReadings(uploads);
         probes = new ProbeResponder(clock, counters);
         deferredRequests = new DeferredRequests(barriers, counters);
         trafficClasses = new WeightedRoundRobin(
@@ -221,8 +221,7 @@ public final class GatewayShard implements Worker {
         ChunkView readings = request.readings();
         int storedCount = readings == null
                 ? 0
-                : syncReadings.addReadings(
-                        deviceIndex, keyGeneration, slot, readings, request.isHeartbeat(), nowMillis);
+                : syncReadings.addReadings(deviceIndex, keyGeneration, readings, request.isHeartbeat(), nowMillis);
         syncs.addRequest(deviceIndex, request, storedCount, responder, nowMillis);
     }
 

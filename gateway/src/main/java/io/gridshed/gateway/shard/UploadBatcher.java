@@ -12,8 +12,8 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This node's registry may lack a revocation or a move. A batch therefore waits for a read barrier that starts after its
  * last upload arrived, and each upload's key and owner are checked again before the batch is submitted.
+ *
+ * <p>A repetition is never submitted while its readings are in flight or known to be durable, so the log's load does not
+ * grow as its commits slow down (journal/readings-backpressure.md).
  */
 final class UploadBatcher {
     private static final int BATCH_INTERVAL_MILLIS = 50;
@@ -36,27 +39,24 @@ final class UploadBatcher {
     private static final CompletableFuture<Void> DEFERRED_COMMIT =
             CompletableFuture.failedFuture(new CancellationException());
 
-    /** Learns that readings which need no reply are durable. */
-    @FunctionalInterface
-    interface CommitListener {
-        void handleCommit(int deviceIndex, long tag);
-    }
-
-    /** Has a responder or a listener. Reused through {@link #uploadPool}. */
+    /** Reused through {@link #uploadPool}. */
     private static final class PendingUpload {
         int deviceIndex;
         int keyGeneration;
-        long firstIntervalStartMillis;
         long lastIntervalStartMillis;
         int readingCount;
+
+        /** Of the readings that the commit completes, as the device would repeat them. */
+        long fingerprint;
+
+        /** The start of those readings, if there is a responder. */
+        long firstIntervalStartMillis;
 
         @Nullable
         Responder responder;
 
         @Nullable
-        CommitListener listener;
-
-        long tag;
+        Responder repetitionResponder;
 
         @Nullable
         CompletableFuture<Void> commit;
@@ -73,13 +73,14 @@ final class UploadBatcher {
     private final BacklogCreditAllocator credits;
     private final ReadingSink sink;
     private final MarkerFilter markerFilter;
+    private final ReadingFingerprints fingerprints;
     private final ReadingSink.Priority priority;
     private final ObjectPool<PendingUpload> uploadPool = new ObjectPool<>(PendingUpload::new);
     private final ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
     private final ArrayDeque<ClosedBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingUpload> closedUploads = new ArrayDeque<>();
     private final ArrayDeque<PendingUpload> submittedUploads = new ArrayDeque<>();
-    private final IntSet pendingBacklogDevices = new IntOpenHashSet();
+    private final Int2ObjectMap<PendingUpload> newestUploadsByDevice = new Int2ObjectOpenHashMap<>();
     private final ByteWriter reply = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
     private ReadingBatch openBatch = new ReadingBatch();
 
@@ -92,6 +93,7 @@ final class UploadBatcher {
             RegionState regionState,
             BacklogCreditAllocator credits,
             ReadingSink sink,
+            DeviceSlots slots,
             ReadingSink.Priority priority) {
         this.clock = clock;
         this.barriers = barriers;
@@ -102,57 +104,87 @@ final class UploadBatcher {
         this.credits = credits;
         this.sink = sink;
         this.priority = priority;
+        fingerprints = new ReadingFingerprints(
+                slots,
+                priority == ReadingSink.Priority.BACKLOG
+                        ? ReadingChunk.MAX_READING_COUNT
+                        : UploadCredit.MAX_CURRENT_READING_COUNT);
+    }
+
+    ReadingFingerprints getFingerprints() {
+        return fingerprints;
     }
 
     /** @param keyGeneration that of the key which authenticated the upload */
     void addUpload(int deviceIndex, int keyGeneration, ChunkView uploaded, Responder responder, long nowMillis) {
-        // While the log is slow, a retransmission must not add to its load. The original's reply answers it.
-        if (priority == ReadingSink.Priority.BACKLOG && pendingBacklogDevices.contains(deviceIndex)) {
-            responder.skipReply();
-            return;
+        int storedCount = fingerprints.countStoredReadings(deviceIndex, uploaded);
+        PendingUpload original = findOriginal(deviceIndex, keyGeneration, uploaded);
+        if (storedCount > 0) {
+            sendOutcome(responder, uploaded.getFirstIntervalStartMillis(), storedCount, nowMillis);
+        } else if (original == null) {
+            ChunkView accepted = truncateChunk(deviceIndex, uploaded);
+            long fingerprint = fingerprints.computeFingerprint(accepted, accepted.getReadingCount());
+            addChunk(deviceIndex, keyGeneration, accepted, fingerprint, responder, nowMillis);
+        } else if (sink.isLogSlow()) {
+            // Without an answer, the device would keep repeating the upload.
+            deferChunk(uploaded, responder, nowMillis);
+        } else {
+            if (original.repetitionResponder != null) {
+                original.repetitionResponder.skipReply();
+            }
+            original.repetitionResponder = responder;
+            original.firstIntervalStartMillis = uploaded.getFirstIntervalStartMillis();
         }
-        PendingUpload upload = uploadPool.takeObject();
-        upload.keyGeneration = keyGeneration;
-        upload.responder = responder;
-        addChunk(deviceIndex, truncateChunk(deviceIndex, uploaded), upload, nowMillis);
+    }
+
+    /** Returns whether {@code chunk} starts with readings that await their commit. */
+    boolean isInFlight(int deviceIndex, int keyGeneration, ChunkView chunk) {
+        return findOriginal(deviceIndex, keyGeneration, chunk) != null;
+    }
+
+    private @Nullable PendingUpload findOriginal(int deviceIndex, int keyGeneration, ChunkView chunk) {
+        PendingUpload upload = newestUploadsByDevice.get(deviceIndex);
+        return upload != null
+                        && upload.keyGeneration == keyGeneration
+                        && fingerprints.isPrefix(upload.fingerprint, chunk)
+                ? upload
+                : null;
     }
 
     /**
-     * Passes {@code tag} to {@code listener} if and when all of {@code chunk} is durable.
+     * Records {@code fingerprint} if and when all of {@code chunk} is durable.
      *
      * @param chunk a result of {@link #truncateChunk}
      */
-    void addWithoutReply(
-            int deviceIndex, int keyGeneration, ChunkView chunk, CommitListener listener, long tag, long nowMillis) {
-        PendingUpload upload = uploadPool.takeObject();
-        upload.keyGeneration = keyGeneration;
-        upload.listener = listener;
-        upload.tag = tag;
-        addChunk(deviceIndex, chunk, upload, nowMillis);
-    }
-
-    private void addChunk(int deviceIndex, ChunkView chunk, PendingUpload upload, long nowMillis) {
-        upload.deviceIndex = deviceIndex;
-        upload.firstIntervalStartMillis = chunk.getFirstIntervalStartMillis();
-        upload.lastIntervalStartMillis = chunk.getEndMillis() - 1000L * chunk.getIntervalSeconds();
-        upload.readingCount = chunk.getReadingCount();
+    void addChunk(
+            int deviceIndex,
+            int keyGeneration,
+            ChunkView chunk,
+            long fingerprint,
+            @Nullable Responder responder,
+            long nowMillis) {
         UploadRejection rejection = sink.findRejection(chunk);
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
         // The registry of a node that has not caught up may be arbitrarily old.
         if (!barriers.hasCaughtUp() || (rejection != UploadRejection.NONE && !clock.isRegionTimeConfirmed())) {
-            sendOutcome(upload, false, nowMillis);
+            deferChunk(chunk, responder, nowMillis);
             return;
         }
         if (rejection != UploadRejection.NONE || !isAcceptable(deviceIndex, chunk)) {
             counters.incrementCount(GatewayCounter.UPLOADS_REFUSED);
             // The rest of a backlog may follow a rejected chunk at once. Any other early retry would be refused again.
             boolean mayContinue = rejection != UploadRejection.NONE && priority == ReadingSink.Priority.BACKLOG;
-            finishUpload(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
+            if (responder != null) {
+                UploadCredit credit = mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE;
+                sendReply(
+                        responder, chunk.getFirstIntervalStartMillis(), 0, credit, rejection, chunk.getReadingCount());
+            }
             return;
         }
         if (openUploads.size() + closedUploads.size() + submittedUploads.size() >= MAX_PENDING_COUNT
+                || sink.isQueueFull(priority)
                 || !sink.hasCapacityFor(deviceIndex, chunk)) {
-            sendOutcome(upload, false, nowMillis);
+            deferChunk(chunk, responder, nowMillis);
             return;
         }
         ChunkView stored = markerFilter.removeMarkers(deviceIndex, chunk);
@@ -163,10 +195,16 @@ final class UploadBatcher {
             openIntervalNumber = nowMillis / BATCH_INTERVAL_MILLIS;
         }
         openBatch.addChunk(deviceIndex, stored.getArray(), stored.getOffset(), stored.getLength());
+        PendingUpload upload = uploadPool.takeObject();
+        upload.deviceIndex = deviceIndex;
+        upload.keyGeneration = keyGeneration;
+        upload.firstIntervalStartMillis = chunk.getFirstIntervalStartMillis();
+        upload.lastIntervalStartMillis = chunk.getEndMillis() - 1000L * chunk.getIntervalSeconds();
+        upload.readingCount = chunk.getReadingCount();
+        upload.fingerprint = fingerprint;
+        upload.responder = responder;
         openUploads.addLast(upload);
-        if (priority == ReadingSink.Priority.BACKLOG) {
-            pendingBacklogDevices.add(deviceIndex);
-        }
+        newestUploadsByDevice.put(deviceIndex, upload);
     }
 
     /** Advances each batch that is due, and sends one batch of replies. Returns whether it sent any. */
@@ -182,8 +220,8 @@ final class UploadBatcher {
                 break;
             }
             PendingUpload upload = submittedUploads.removeFirst();
-            pendingBacklogDevices.remove(upload.deviceIndex);
-            sendOutcome(upload, !commit.isCompletedExceptionally(), nowMillis);
+            newestUploadsByDevice.remove(upload.deviceIndex, upload);
+            finishUpload(upload, !commit.isCompletedExceptionally(), nowMillis);
         }
         return finishedCount > 0;
     }
@@ -260,34 +298,44 @@ final class UploadBatcher {
                 && upload.lastIntervalStartMillis < registry.getOwnershipEndMillis(upload.deviceIndex);
     }
 
-    private void sendOutcome(PendingUpload upload, boolean isDurable, long nowMillis) {
-        UploadCredit credit = UploadCredit.NONE;
-        if (priority == ReadingSink.Priority.BACKLOG) {
-            credit = isDurable ? BacklogCreditAllocator.CONTINUATION : credits.scheduleRetry(nowMillis);
-        }
+    private void deferChunk(ChunkView chunk, @Nullable Responder responder, long nowMillis) {
+        counters.incrementCount(GatewayCounter.UPLOADS_DEFERRED);
+        sendOutcome(responder, chunk.getFirstIntervalStartMillis(), /* storedCount= */ 0, nowMillis);
+    }
+
+    private void finishUpload(PendingUpload upload, boolean isDurable, long nowMillis) {
         if (isDurable) {
             counters.addCount(GatewayCounter.READINGS_ACKNOWLEDGED, upload.readingCount);
+            fingerprints.recordCommit(upload.deviceIndex, upload.fingerprint);
         } else {
             counters.incrementCount(GatewayCounter.UPLOADS_DEFERRED);
         }
-        finishUpload(upload, isDurable ? upload.readingCount : 0, credit, UploadRejection.NONE);
+        int storedCount = isDurable ? fingerprints.getReadingCount(upload.fingerprint) : 0;
+        sendOutcome(upload.responder, upload.firstIntervalStartMillis, storedCount, nowMillis);
+        sendOutcome(upload.repetitionResponder, upload.firstIntervalStartMillis, storedCount, nowMillis);
+        upload.responder = null;
+        upload.repetitionResponder = null;
+        uploadPool.returnObject(upload);
     }
 
-    private void finishUpload(PendingUpload upload, int storedCount, UploadCredit credit, UploadRejection rejection) {
-        if (upload.responder != null) {
-            PayloadWriter.writeUploadReply(
-                    reply.clearBytes(),
-                    upload.firstIntervalStartMillis,
-                    storedCount,
-                    credit,
-                    rejection,
-                    upload.readingCount);
-            upload.responder.sendReply(reply, clock.getDefaultWriteDeadlineNanos());
-        } else if (storedCount > 0) {
-            Objects.requireNonNull(upload.listener).handleCommit(upload.deviceIndex, upload.tag);
+    private void sendOutcome(@Nullable Responder responder, long startMillis, int storedCount, long nowMillis) {
+        if (responder != null) {
+            UploadCredit credit = UploadCredit.NONE;
+            if (priority == ReadingSink.Priority.BACKLOG) {
+                credit = storedCount > 0 ? BacklogCreditAllocator.CONTINUATION : credits.scheduleRetry(nowMillis);
+            }
+            sendReply(responder, startMillis, storedCount, credit, UploadRejection.NONE, /* rejectedCount= */ 0);
         }
-        upload.responder = null;
-        upload.listener = null;
-        uploadPool.returnObject(upload);
+    }
+
+    private void sendReply(
+            Responder responder,
+            long startMillis,
+            int storedCount,
+            UploadCredit credit,
+            UploadRejection rejection,
+            int rejectedCount) {
+        PayloadWriter.writeUploadReply(reply.clearBytes(), startMillis, storedCount, credit, rejection, rejectedCount);
+        responder.sendReply(reply, clock.getDefaultWriteDeadlineNanos());
     }
 }

@@ -34,6 +34,16 @@ record IntervalGuardedSink(ReadingSink sink, BooleanSupplier isIntervalConfirmed
     }
 
     @Override
+    public boolean isQueueFull(Priority priority) {
+        return sink.isQueueFull(priority);
+    }
+
+    @Override
+    public boolean isLogSlow() {
+        return sink.isLogSlow();
+    }
+
+    @Override
     public long getBacklogCreditBytes() {
         return sink.getBacklogCreditBytes();
     }

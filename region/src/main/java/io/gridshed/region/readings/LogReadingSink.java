@@ -70,9 +70,8 @@ public final class LogReadingSink implements ReadingSink {
 
     @Override
     public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
-        UploadQueue queue = priority == Priority.CURRENT ? currentQueue : backlogQueue;
         try {
-            return queue.submitBatch(batch, validator.findExceededRanges(batch));
+            return getQueue(priority).submitBatch(batch, validator.findExceededRanges(batch));
         } catch (IllegalArgumentException | MalformedMessageException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -86,10 +85,30 @@ public final class LogReadingSink implements ReadingSink {
     }
 
     @Override
+    public boolean isQueueFull(Priority priority) {
+        return getQueue(priority).isFull();
+    }
+
+    @Override
+    public boolean isLogSlow() {
+        return currentQueue.isFull()
+                || backlogQueue.isFull()
+                || backlogQueue.getAdmissionLimitBytes() < MIN_CREDIT_BYTES;
+    }
+
+    @Override
     public long getBacklogCreditBytes() {
+        if (currentQueue.isFull() || backlogQueue.isFull()) {
+            return 0;
+        }
         long drainedBytes = (long) (backlogQueue.getDrainBytesPerSecond() * CREDIT_SECONDS);
         // Half of the queue stays free for uploads that were granted and are still on their way.
-        long windowBytes = Math.clamp(drainedBytes, MIN_CREDIT_BYTES, QUEUE_CAPACITY_BYTES / 2);
+        long windowBytes = Math.min(
+                Math.max(drainedBytes, MIN_CREDIT_BYTES), Math.ceilDiv(backlogQueue.getAdmissionLimitBytes(), 2));
         return Math.max(0, windowBytes - backlogQueue.getPendingBytes());
+    }
+
+    private UploadQueue getQueue(Priority priority) {
+        return priority == Priority.CURRENT ? currentQueue : backlogQueue;
     }
 }

@@ -69,6 +69,16 @@ public final class OwnerRoutingSink implements ReadingSink {
     }
 
     @Override
+    public boolean isQueueFull(Priority priority) {
+        return localSink.isQueueFull(priority);
+    }
+
+    @Override
+    public boolean isLogSlow() {
+        return localSink.isLogSlow();
+    }
+
+    @Override
     public long getBacklogCreditBytes() {
         return localSink.getBacklogCreditBytes();
     }

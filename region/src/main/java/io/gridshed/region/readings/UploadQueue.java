@@ -32,10 +32,11 @@ final class UploadQueue {
     private final int maxInFlightCount;
     private final Queue<Upload> waiting = new ArrayDeque<>();
     private final DrainRateEstimator drainRate = new DrainRateEstimator();
+    private final AdmissionLimit admissionLimit;
     private long pendingBytes;
     private long waitingBytes;
     private boolean isCommitDue = true;
-    private int inFlightCount;
+    private volatile boolean isFull;
 
     private record Upload(
             ReadingBatch batch, Map<Integer, EnergyRange> plausibleRanges, CompletableFuture<Void> commit) {
@@ -49,9 +50,10 @@ final class UploadQueue {
         this.timeSource = timeSource;
         this.capacityBytes = capacityBytes;
         this.maxInFlightCount = maxInFlightCount;
+        admissionLimit = new AdmissionLimit(capacityBytes);
     }
 
-    /** Returns a future of the commit, which fails at once if the queue is full. */
+    /** Returns a future of the commit, which fails at once above {@code capacityBytes}. */
     CompletableFuture<Void> submitBatch(ReadingBatch batch, Map<Integer, EnergyRange> plausibleRanges) {
         var upload = new Upload(batch, plausibleRanges, new CompletableFuture<>());
         synchronized (this) {
@@ -71,6 +73,9 @@ final class UploadQueue {
     void startCommitInterval() {
         synchronized (this) {
             isCommitDue = true;
+            if (pendingBytes == 0) {
+                admissionLimit.recordIdleInterval();
+            }
         }
         appendNextEntry();
     }
@@ -80,12 +85,22 @@ final class UploadQueue {
         return pendingBytes;
     }
 
+    /** Returns whether the queue has reached its {@link AdmissionLimit}. It takes no lock, since shards ask for every chunk. */
+    boolean isFull() {
+        return isFull;
+    }
+
+    synchronized long getAdmissionLimitBytes() {
+        return admissionLimit.getLimitBytes();
+    }
+
     synchronized double getDrainBytesPerSecond() {
         return drainRate.getBytesPerSecond(timeSource.getMonotonicNanos());
     }
 
     private void appendNextEntry() {
-        List<Upload> uploads = takeUploads();
+        long startNanos = timeSource.getMonotonicNanos();
+        List<Upload> uploads = takeUploads(startNanos);
         if (uploads.isEmpty()) {
             return;
         }
@@ -102,11 +117,12 @@ final class UploadQueue {
                         .setUpload(entry)
                         .build()
                         .toByteArray())
-                .whenComplete((_, error) -> finishEntry(uploads, error));
+                .whenComplete((_, error) -> finishEntry(uploads, startNanos, error));
     }
 
-    private synchronized List<Upload> takeUploads() {
-        if (inFlightCount == maxInFlightCount
+    private synchronized List<Upload> takeUploads(long nowNanos) {
+        isFull = admissionLimit.isReached(pendingBytes, nowNanos);
+        if (admissionLimit.getInFlightCount() == maxInFlightCount
                 || waiting.isEmpty()
                 || (!isCommitDue && waitingBytes < IMMEDIATE_COMMIT_BYTES)) {
             return List.of();
@@ -119,15 +135,15 @@ final class UploadQueue {
         } while (!waiting.isEmpty() && sizeBytes + waiting.element().getSizeBytes() <= TARGET_ENTRY_BYTES);
         waitingBytes -= sizeBytes;
         isCommitDue = false;
-        inFlightCount++;
-        drainRate.recordStart(timeSource.getMonotonicNanos());
+        admissionLimit.recordStart(nowNanos);
+        drainRate.recordStart(nowNanos);
         return uploads;
     }
 
-    private void finishEntry(List<Upload> uploads, @Nullable Throwable error) {
+    private void finishEntry(List<Upload> uploads, long startNanos, @Nullable Throwable error) {
         long sizeBytes = uploads.stream().mapToLong(Upload::getSizeBytes).sum();
         synchronized (this) {
-            inFlightCount--;
+            admissionLimit.recordEnd(startNanos, error == null, pendingBytes, timeSource.getMonotonicNanos());
             pendingBytes -= sizeBytes;
             drainRate.recordEnd(timeSource.getMonotonicNanos(), error == null ? sizeBytes : 0);
         }

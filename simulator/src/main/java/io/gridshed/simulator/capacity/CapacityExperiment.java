@@ -45,9 +45,9 @@ public enum CapacityExperiment {
 
     /** Returns the figures by name. {@code trace} takes a line of rates for each simulated second. */
     public Map<String, Double> runExperiment(CapacityParameters parameters, Consumer<String> trace) {
-        NetworkSettings network = this == UNEVEN_STORM ? createNetwork(UNEVEN_LINKS, 2) : createNetwork(HOME_LINKS, 1);
+        NetworkSettings network = this == UNEVEN_STORM ? createNetwork(UNEVEN_LINKS, 2) : createHomeNetwork();
         int readingIntervalSeconds = this == QUIET || this == POWER_LOSS ? 60 : 300;
-        var run = new ExperimentRun(new ModelCell(parameters, network, readingIntervalSeconds));
+        var run = new ExperimentRun(new ModelCell(parameters, network, readingIntervalSeconds, ModelHooks.NONE));
         run.startTrace(trace);
         run.cell.runFor(START_SECONDS);
         switch (this) {
@@ -69,6 +69,10 @@ public enum CapacityExperiment {
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    static NetworkSettings createHomeNetwork() {
+        return createNetwork(HOME_LINKS, 1);
     }
 
     private static NetworkSettings createNetwork(List<LinkClass> links, double lossBurstLength) {

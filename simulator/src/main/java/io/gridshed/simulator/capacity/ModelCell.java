@@ -22,6 +22,7 @@ final class ModelCell implements TimeSource {
 
     final CapacityParameters parameters;
     final int readingIntervalSeconds;
+    final ModelHooks hooks;
     final EventQueue events = new EventQueue();
     final SplittableRandom random;
     final ModelControlLog log;
@@ -40,12 +41,13 @@ final class ModelCell implements TimeSource {
     private int leaderIndex;
 
     /** Starts the nodes, and schedules the boots of the devices. */
-    ModelCell(CapacityParameters parameters, NetworkSettings network, int readingIntervalSeconds) {
+    ModelCell(CapacityParameters parameters, NetworkSettings network, int readingIntervalSeconds, ModelHooks hooks) {
+        this.hooks = hooks;
         this.parameters = parameters;
         this.readingIntervalSeconds = readingIntervalSeconds;
         random = new SplittableRandom(parameters.seed());
         log = new ModelControlLog(this, parameters.getScaledDeviceCount());
-        devices = new ModelDevice.Factory(formatNodeList(), readingIntervalSeconds, random.split());
+        devices = new ModelDevice.Factory(formatNodeList(), readingIntervalSeconds, random.split(), hooks);
         for (int nodeIndex = 0; nodeIndex < parameters.nodeCount(); nodeIndex++) {
             nodes.add(new ModelNode(this, nodeIndex));
         }

@@ -33,8 +33,10 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
         private final AgentRuntime runtime;
         private final NodeList nodeList;
         private final List<Reading> backlog;
+        private final ModelHooks hooks;
 
-        Factory(String nodeListText, int intervalSeconds, RandomGenerator random) {
+        Factory(String nodeListText, int intervalSeconds, RandomGenerator random, ModelHooks hooks) {
+            this.hooks = hooks;
             runtime = new AgentRuntime(AgentSettings.DEFAULTS.withReadingIntervalSeconds(intervalSeconds), random);
             nodeList = NodeList.parseNodes(nodeListText);
             backlog = IntStream.range(-BACKLOG_READING_COUNT, 0)
@@ -82,7 +84,7 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
                 && agent.findRequestSentMillis(response) != DeviceAgent.NOT_OUTSTANDING) {
             home.countAcceptedReply();
         }
-        agent.receiveMessage(message, nowMillis);
+        agent.receiveMessage(factory.hooks.filterMessage(message), nowMillis);
     }
 
     void notifyLinkUp(long nowMillis) {
@@ -96,6 +98,14 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
 
     boolean hasBufferedReadings() {
         return getBufferedReadingCount() > 0;
+    }
+
+    @Override
+    public void removeReadings(long firstIntervalStartMillis, int readingCount) {
+        int bufferedCount = getBufferedReadingCount();
+        super.removeReadings(firstIntervalStartMillis, readingCount);
+        factory.hooks.recordAcknowledgement(
+                home.deviceIndex, firstIntervalStartMillis, bufferedCount - getBufferedReadingCount());
     }
 
     @Override

@@ -74,7 +74,13 @@ final class ModelGateway implements ControlReplica {
         core = GatewayCore.createCore(
                 scaleSettings(cell.parameters.scale()),
                 /* processorCount= */ 1,
-                new GatewayDependencies(this, digests, readings, cell, REGION, Map.of(REGION, nodeList)));
+                new GatewayDependencies(
+                        this,
+                        digests,
+                        cell.hooks.createSink(cell, node, readings),
+                        cell,
+                        REGION,
+                        Map.of(REGION, nodeList)));
         var binding = new CoapBinding(
                 core,
                 createDeviceSecrets(),
