@@ -1,8 +1,10 @@
 package io.gridshed.connector;
 
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.http.HttpClients;
+import io.gridshed.connector.link.ProcessProbe.Readiness;
 import java.io.IOException;
 import java.net.Proxy;
 import java.nio.file.Path;
@@ -25,24 +27,28 @@ public final class ConnectorMonitor {
     }
 
     /** Asks all {@code processes} concurrently. */
-    CompletableFuture<Boolean> isAnyReady(List<ConnectorProcessConfig> processes) {
+    CompletableFuture<Readiness> probeProcesses(List<ConnectorProcessConfig> processes) {
         return processes.stream()
-                .map(process -> CompletableFuture.supplyAsync(() -> isReady(process), Thread::startVirtualThread))
+                .map(process -> CompletableFuture.supplyAsync(() -> probeProcess(process), Thread::startVirtualThread))
                 .reduce(
-                        CompletableFuture.completedFuture(false),
-                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+                        CompletableFuture.completedFuture(Readiness.NOT_READY),
+                        (first, second) -> first.thenCombine(second, Comparators::max));
     }
 
     public boolean isReady(ConnectorProcessConfig process) {
+        return probeProcess(process) == Readiness.READY;
+    }
+
+    private Readiness probeProcess(ConnectorProcessConfig process) {
         var request = new Request.Builder()
                 .url("https://" + HostAndPort.fromParts(process.publicHost(), process.getStatusPort())
                         + "/health/ready")
                 .header("Connection", "close")
                 .build();
         try (var response = client.newCall(request).execute()) {
-            return response.isSuccessful();
+            return response.isSuccessful() ? Readiness.READY : Readiness.NOT_READY;
         } catch (IOException _) {
-            return false;
+            return Readiness.UNREACHABLE;
         }
     }
 }

@@ -103,7 +103,7 @@ public final class ConnectorProcess implements Closeable {
                 config,
                 process.region(),
                 transport,
-                () -> monitor.isAnyReady(otherProcesses),
+                () -> monitor.probeProcesses(otherProcesses),
                 SystemTimeSource.INSTANCE,
                 metrics);
         Gauge.builder("gridshed.connector.attached.devices", link::getAttachedDeviceCount)

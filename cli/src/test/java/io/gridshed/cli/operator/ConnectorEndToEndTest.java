@@ -21,6 +21,7 @@ import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.link.ConnectorLink;
 import io.gridshed.connector.link.GrpcLinkTransport;
+import io.gridshed.connector.link.ProcessProbe.Readiness;
 import io.gridshed.core.readings.MeterRegister;
 import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.DeviceType;
@@ -254,7 +255,7 @@ class ConnectorEndToEndTest {
                 cluster.config,
                 region,
                 transport,
-                () -> CompletableFuture.completedFuture(false),
+                () -> CompletableFuture.completedFuture(Readiness.UNREACHABLE),
                 SystemTimeSource.INSTANCE,
                 new SimpleMeterRegistry());
         var tasks = new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry());

@@ -48,6 +48,7 @@ final class CellClient {
 
     private int usableNodeMask;
     private long routeVersion;
+    private boolean isDown;
     private volatile int servingNodeCount;
     private volatile long sendFenceMillis = Long.MIN_VALUE;
 
@@ -68,6 +69,15 @@ final class CellClient {
     /** Any thread may call this. */
     int getServingNodeCount() {
         return servingNodeCount;
+    }
+
+    /** Returns whether no process of this connector has a serving node, so that a device gains nothing by dialing another. */
+    boolean isDown() {
+        return isDown;
+    }
+
+    void setDown(boolean isDown) {
+        this.isDown = isDown;
     }
 
     /** Returns a number that changes whenever {@link #findStreamNumber} may have changed for a device. */

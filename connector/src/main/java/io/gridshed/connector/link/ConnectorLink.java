@@ -69,6 +69,7 @@ public final class ConnectorLink implements CellLink {
             if (cutOffDetector.detectCutOff(getServingNodeCount() > 0, nowMillis)) {
                 context.attachments().values().forEach(Attachment::requestHandover);
             }
+            homeCell.setDown(cutOffDetector.isCellDown());
         }
         enrollments.advanceTime(nowMillis);
         context.cells().values().forEach(cell -> cell.runOnce(nowMillis));

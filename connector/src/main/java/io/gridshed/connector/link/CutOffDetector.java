@@ -1,5 +1,6 @@
 package io.gridshed.connector.link;
 
+import io.gridshed.connector.link.ProcessProbe.Readiness;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +15,31 @@ final class CutOffDetector {
     private static final int REQUIRED_PROBE_COUNT = 2;
 
     private final ProcessProbe probe;
-    private @Nullable CompletableFuture<Boolean> result;
+    private @Nullable CompletableFuture<Readiness> result;
     private int successfulProbeCount;
+    private boolean isCellDown;
     private long nextProbeMillis = Long.MIN_VALUE;
 
     CutOffDetector(ProcessProbe probe) {
         this.probe = probe;
     }
 
+    /** Returns whether no process had a serving node at the last probe. */
+    boolean isCellDown() {
+        return isCellDown;
+    }
+
     /** Returns true after each probe that shows the process to be cut off. */
     boolean detectCutOff(boolean hasServingNode, long nowMillis) {
         if (hasServingNode) {
             successfulProbeCount = 0;
+            isCellDown = false;
             result = null;
         } else if (result == null && nowMillis >= nextProbeMillis) {
-            result = probe.isOtherProcessReady();
+            result = probe.probeOtherProcesses();
         } else if (result != null && result.isDone()) {
-            successfulProbeCount = result.join() ? successfulProbeCount + 1 : 0;
+            isCellDown = result.join() == Readiness.NOT_READY;
+            successfulProbeCount = result.join() == Readiness.READY ? successfulProbeCount + 1 : 0;
             result = null;
             nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
             return successfulProbeCount >= REQUIRED_PROBE_COUNT;

@@ -5,6 +5,14 @@ import java.util.concurrent.CompletableFuture;
 /** Asks the other processes of this connector and region for their readiness. */
 @FunctionalInterface
 public interface ProcessProbe {
-    /** Does not block. The result completes normally, with true if one of them has a serving node. */
-    CompletableFuture<Boolean> isOtherProcessReady();
+    /** The readiness of several processes is the greatest of theirs. */
+    enum Readiness {
+        /** Every process has answered that it has no serving node, or there is none. */
+        NOT_READY,
+        UNREACHABLE,
+        READY
+    }
+
+    /** Does not block, and the result completes normally. */
+    CompletableFuture<Readiness> probeOtherProcesses();
 }

@@ -34,6 +34,12 @@ final class RelayAttachment extends Attachment {
 
     private static final SyncReply UNAVAILABLE = new SyncReply.Unavailable(1000);
 
+    /**
+     * A device reconnects after three failed syncs. One per keepalive interval keeps it connected through a minute's outage,
+     * so that a release reaches it by push, and not after the TLS handshakes of the whole fleet.
+     */
+    private static final SyncReply CELL_DOWN = new SyncReply.Unavailable(25_000);
+
     /** @param nodeList the connector's processes that the device may use */
     record Endpoint(DeviceLink connections, int deviceIndex, NodeList nodeList) {}
 
@@ -58,7 +64,14 @@ final class RelayAttachment extends Attachment {
         switch (message) {
             case Uplink.Sync sync -> {
                 syncMillis = context.thread().getNowMillis();
-                relaySync(sync, replies, syncMillis + MAX_SYNC_RETRY_MILLIS);
+                if (getCell().isDown()) {
+                    replies.sendReply(
+                            new Downlink.SyncResponse(sync.requestId(), CELL_DOWN), getDefaultWriteDeadlineNanos());
+                    // A live node still records an opt-out.
+                    relaySync(sync, (_, _) -> {}, syncMillis);
+                } else {
+                    relaySync(sync, replies, syncMillis + MAX_SYNC_RETRY_MILLIS);
+                }
             }
             case Uplink.PushResponse response ->
                 sendStatus(recordStatus(response.confirmation().status()));

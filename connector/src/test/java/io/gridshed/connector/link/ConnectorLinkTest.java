@@ -350,8 +350,8 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
     }
 
     @Override
-    public CompletableFuture<Boolean> isOtherProcessReady() {
-        return CompletableFuture.completedFuture(isOtherProcessReady);
+    public CompletableFuture<Readiness> probeOtherProcesses() {
+        return CompletableFuture.completedFuture(isOtherProcessReady ? Readiness.READY : Readiness.NOT_READY);
     }
 
     @Override

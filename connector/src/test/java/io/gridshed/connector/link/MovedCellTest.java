@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.connector.link.ProcessProbe.Readiness;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.link.LinkStream;
 import io.gridshed.gateway.link.proto.CellNode;
@@ -33,7 +34,7 @@ class MovedCellTest {
                 layout.createConfig(7000),
                 "north",
                 transport,
-                () -> CompletableFuture.completedFuture(false),
+                () -> CompletableFuture.completedFuture(Readiness.UNREACHABLE),
                 SystemTimeSource.INSTANCE,
                 new SimpleMeterRegistry());
         link.runOnce();

@@ -7,6 +7,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.connector.link.ProcessProbe.Readiness;
 import io.gridshed.core.readings.MeterRegister;
 import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.core.time.TimeSource;
@@ -39,6 +40,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that involve two regions or one that is down, against scripted nodes in simulated time. */
 class ScriptedRegionsTest implements TimeSource, LinkTransport, DeviceListener {
@@ -52,11 +55,13 @@ class ScriptedRegionsTest implements TimeSource, LinkTransport, DeviceListener {
 
     private final ClusterConfig config =
             new ClusterLayout(List.of("north", "south"), ZoneOffset.UTC, 1, 1, 0, 300).createConfig(7000);
-    private final ConnectorLink link = new ConnectorLink(
-            config, "south", this, () -> CompletableFuture.completedFuture(false), this, new SimpleMeterRegistry());
+    private final ConnectorLink link =
+            new ConnectorLink(config, "south", this, this::probeOtherProcesses, this, new SimpleMeterRegistry());
     private final Map<String, RegisterSet> registersByRegion = new HashMap<>(
             Map.of("north", RegisterSet.fromRegisters(List.of(FIRST_REGISTER)), "south", RegisterSet.EMPTY));
     private String unavailableRegion = "";
+    private boolean isServing = true;
+    private Readiness otherReadiness = Readiness.UNREACHABLE;
     private long nowMillis;
 
     @Test
@@ -79,19 +84,38 @@ class ScriptedRegionsTest implements TimeSource, LinkTransport, DeviceListener {
 
     @Test
     void answersARelayedSyncWithUnavailableWithoutAMajority() {
+        assertThat(relaySyncInOutage(/* isNoticed= */ false))
+                .containsExactly(new Downlink.SyncResponse(7, new SyncReply.Unavailable(1000)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NOT_READY, 25000", "UNREACHABLE, 1000", "READY, 1000"})
+    void slowsADeviceToItsKeepalivesOnlyIfNoOtherProcessCouldServeIt(Readiness readiness, int retryAfterMillis) {
+        otherReadiness = readiness;
+
+        assertThat(relaySyncInOutage(/* isNoticed= */ true))
+                .containsExactly(new Downlink.SyncResponse(7, new SyncReply.Unavailable(retryAfterMillis)));
+    }
+
+    private CompletableFuture<Readiness> probeOtherProcesses() {
+        return CompletableFuture.completedFuture(otherReadiness);
+    }
+
+    private List<Downlink> relaySyncInOutage(boolean isNoticed) {
         MqttBackend backend = link.createMqttBackend(_ -> ClusterConfig.createNodeList(config.nodes(), "south"));
         MqttBackend.LoginCheck login =
                 backend.startLogin("charger", "00".repeat(16).getBytes(UTF_8));
         runFor(1000);
         unavailableRegion = "south";
+        isServing = !isNoticed;
+        runFor(5000);
         var request = new SyncRequest(
                 new DeviceStatus(SequenceNumber.ZERO, false, false, 0, 0, 0, 0), true, false, 0, 0, 0, null);
         List<Downlink> replies = new ArrayList<>();
 
         backend.submitUplink(login.findIdentity(), new Uplink.Sync(7, request), null, (reply, _) -> replies.add(reply));
         runFor(10_000);
-
-        assertThat(replies).containsExactly(new Downlink.SyncResponse(7, new SyncReply.Unavailable(1000)));
+        return replies;
     }
 
     @Override
@@ -124,7 +148,7 @@ class ScriptedRegionsTest implements TimeSource, LinkTransport, DeviceListener {
             @Override
             public void sendBatch(ConnectorBatch batch) {
                 NodeBatch.Builder answer = NodeBatch.newBuilder()
-                        .setIsServing(true)
+                        .setIsServing(isServing)
                         .setRegionTimeMs(START_MILLIS + nowMillis)
                         .setConnectorTimeMs(nowMillis);
                 batch.getRequestsList()

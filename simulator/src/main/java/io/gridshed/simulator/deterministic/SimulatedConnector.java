@@ -10,6 +10,7 @@ import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.connector.api.CellLink;
 import io.gridshed.connector.link.ConnectorLink;
 import io.gridshed.connector.link.LinkTransport;
+import io.gridshed.connector.link.ProcessProbe.Readiness;
 import io.gridshed.gateway.link.ConnectorSession;
 import io.gridshed.gateway.link.LinkStream;
 import io.gridshed.gateway.link.proto.CellNode;
@@ -29,6 +30,7 @@ import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,17 +146,22 @@ final class SimulatedConnector implements LinkTransport {
         });
     }
 
-    private CompletableFuture<Boolean> isOtherProcessReady() {
-        var result = new CompletableFuture<Boolean>();
+    private CompletableFuture<Readiness> probeOtherProcesses() {
+        var result = new CompletableFuture<Readiness>();
         SimulatedProcess client = process;
+        List<SimulatedConnector> unansweredProcesses = new ArrayList<>(getRegionProcesses.get());
         for (SimulatedConnector other : getRegionProcesses.get()) {
             client.sendMessage(other.process, () -> {
-                if (!equals(other) && other.link.getServingNodeCount() > 0) {
-                    other.process.sendMessage(client, () -> result.complete(true));
-                }
+                boolean isReady = !equals(other) && other.link.getServingNodeCount() > 0;
+                other.process.sendMessage(client, () -> {
+                    unansweredProcesses.remove(other);
+                    if (isReady || unansweredProcesses.isEmpty()) {
+                        result.complete(isReady ? Readiness.READY : Readiness.NOT_READY);
+                    }
+                });
             });
         }
-        client.scheduleTask(PROBE_TIMEOUT_MICROS, () -> result.complete(false));
+        client.scheduleTask(PROBE_TIMEOUT_MICROS, () -> result.complete(Readiness.UNREACHABLE));
         return result;
     }
 
@@ -162,7 +169,7 @@ final class SimulatedConnector implements LinkTransport {
         process = new SimulatedProcess(host);
         var metrics = new SimpleMeterRegistry();
         var startedLink =
-                new ConnectorLink(cluster.getConfig(), host.getSite(), this, this::isOtherProcessReady, host, metrics);
+                new ConnectorLink(cluster.getConfig(), host.getSite(), this, this::probeOtherProcesses, host, metrics);
         Counter failures = metrics.get("gridshed.connector.tasks.failed").counter();
         link = startedLink;
         backend = startedLink.createMqttBackend(
