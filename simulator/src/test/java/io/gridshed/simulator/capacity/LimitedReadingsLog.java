@@ -56,7 +56,7 @@ final class LimitedReadingsLog {
                 cell::getEpochMillis);
         var sink =
                 new LogReadingSink(entry -> appendEntry(cell, node, entry), validator, cell, new SimpleMeterRegistry());
-        repeatAction(cell, LogReadingSink.COMMIT_INTERVAL.toSeconds(), sink::startCommitInterval);
+        repeatAction(cell, (double) LogReadingSink.COMMIT_INTERVAL.toSeconds(), sink::startCommitInterval);
         if (node.nodeIndex == 0) {
             repeatAction(cell, TICK_SECONDS, this::commitEntries);
         }
