@@ -37,6 +37,12 @@ final class DatagramBudget {
     private static final int MIN_REQUEST_INTERVAL_MILLIS = 1000;
     private static final int MAX_REQUEST_INTERVAL_MILLIS = 60_000;
 
+    /** An overload ends after this long without a sign of it. */
+    private static final int OVERLOAD_MEMORY_MILLIS = 3000;
+
+    /** A burst of commands or of reconnects ends sooner by itself, and its devices keep their usual grant. */
+    private static final int MIN_OVERLOAD_MILLIS = 10_000;
+
     private final ConfirmationMeter confirmations;
     private final TokenBucket tokens = new TokenBucket();
 
@@ -49,6 +55,8 @@ final class DatagramBudget {
     private boolean wasExhausted;
     private int exhaustedIntervalCount;
     private long intervalEndMillis;
+    private long overloadStartMillis;
+    private long overloadEndMillis = Long.MIN_VALUE;
     private long nowMillis;
 
     DatagramBudget(double initialPerSecond, ConfirmationMeter confirmations, long nowMillis) {
@@ -86,8 +94,20 @@ final class DatagramBudget {
         return Math.max(rate, initialRate);
     }
 
+    /** The rate describes the link, and says nothing of a shard that lacks the CPU time for its requests. */
+    void recordOverload() {
+        if (nowMillis >= overloadEndMillis) {
+            overloadStartMillis = nowMillis;
+        }
+        overloadEndMillis = nowMillis + OVERLOAD_MEMORY_MILLIS;
+    }
+
     /** Returns the time between two retries that each device of a shard with {@code sessionCount} sessions is granted. */
     int computeRequestIntervalMillis(int sessionCount) {
+        if (nowMillis < overloadEndMillis
+                && overloadEndMillis - OVERLOAD_MEMORY_MILLIS - overloadStartMillis >= MIN_OVERLOAD_MILLIS) {
+            return MAX_REQUEST_INTERVAL_MILLIS;
+        }
         double intervalMillis = sessionCount / (SESSIONS_PER_DEVICE * RETRY_FRACTION * Math.min(rate, initialRate));
         return Math.clamp((long) intervalMillis, MIN_REQUEST_INTERVAL_MILLIS, MAX_REQUEST_INTERVAL_MILLIS);
     }

@@ -28,6 +28,9 @@ public final class GatewayShard implements Worker {
 
     private static final int MIN_READ_AHEAD_HANDSHAKE_COUNT = BATCH_SIZE / 16;
 
+    /** Twice the interval at which a curtailed device repeats a request. */
+    private static final int PRIORITY_READ_AHEAD_MILLIS = 10_000;
+
     /** The parts that do the work which a shard schedules. */
     record Handlers(
             PushScheduler pushes,
@@ -69,6 +72,7 @@ public final class GatewayShard implements Worker {
     private final IntConsumer changeHandler = this::handleShadowChange;
     private RoaringBitmap appliedChanges = new RoaringBitmap();
     private boolean isSaturated;
+    private long readAheadEndMillis = Long.MIN_VALUE;
     private long nowMillis;
 
     GatewayShard(
@@ -160,9 +164,10 @@ public final class GatewayShard implements Worker {
         return startExchanges() > 0 || hadWork;
     }
 
+    /** A full socket drops requests of every class, so it is emptied while even a few devices may await a release. */
     @Override
     public boolean isSaturated() {
-        return isSaturated;
+        return isSaturated && nowMillis >= readAheadEndMillis;
     }
 
     /** Saturation lasts while the socket delivers full batches, unless reading ahead finds more urgent messages. */
@@ -170,6 +175,12 @@ public final class GatewayShard implements Worker {
         isSaturated = (requestQueue.isOverloaded() || (isSaturated && requestQueue.getTaskCount() > BATCH_SIZE / 2))
                 && !pushes.hasQueuedPushes()
                 && handshakeQueue.getTaskCount() + priorityQueue.getTaskCount() < MIN_READ_AHEAD_HANDSHAKE_COUNT;
+        if (priorityQueue.getTaskCount() > 0) {
+            readAheadEndMillis = nowMillis + PRIORITY_READ_AHEAD_MILLIS;
+        }
+        if (isSaturated || requestQueue.hasDroppedTask()) {
+            budget.recordOverload();
+        }
         if (isSaturated) {
             // A reply that waits less for its barrier is overtaken by fewer repetitions of its request.
             barriers.requestBarrier();

@@ -28,6 +28,7 @@ final class RequestQueue {
     private final IntDeque arrivalMillis = new IntDeque();
 
     private long nowMillis;
+    private boolean hasDroppedTask;
 
     RequestQueue(GatewayCounters counters) {
         this.counters = counters;
@@ -42,6 +43,7 @@ final class RequestQueue {
     /** Takes the arrivals, and drops the oldest requests above {@link #CAPACITY} or {@link #MAX_DELAY_MILLIS}. */
     void advanceTo(long newMillis) {
         nowMillis = newMillis;
+        hasDroppedTask = false;
         arrivals.drainTasks(arrivalHandler, ARRIVAL_CAPACITY);
         while (getOldestDelayMillis() > MAX_DELAY_MILLIS) {
             dropOldestTask();
@@ -50,6 +52,11 @@ final class RequestQueue {
 
     int getTaskCount() {
         return tasks.size();
+    }
+
+    /** Returns whether the last {@link #advanceTo} dropped a request. */
+    boolean hasDroppedTask() {
+        return hasDroppedTask;
     }
 
     boolean isOverloaded() {
@@ -80,6 +87,7 @@ final class RequestQueue {
 
     private void dropOldestTask() {
         var _ = removeOldestTask();
+        hasDroppedTask = true;
         counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
     }
 
