@@ -37,3 +37,5 @@ A failed preview still leaves the request sendable, with its own values in view.
 Four states come from an edited response: the measurement beside a lost share, a second time zone, a held request's past end, and a disqualified meter.
 
 Only the screenshots showed a wrapped top bar, "No event running" above a running event, a row still "Pending" under the acknowledged import, and "was commanded by no event" as a cause of no earnings, although control homes are paid.
+
+One run of the new tests failed: it expected a measured rebound after a step of one second. A region measures a rebound only for a time in proportion to the shed, so the check moved to an event in a ramp of 7 minutes.

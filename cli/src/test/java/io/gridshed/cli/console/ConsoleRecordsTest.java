@@ -174,6 +174,7 @@ class ConsoleRecordsTest extends ConsoleFixture {
         Locator commanded = tab.page.locator("dt:text-is('Commanded now') + dd");
         int commandedCount = Integer.parseInt(commanded.textContent());
         tab.page.waitForCondition(() -> Integer.parseInt(commanded.textContent()) < commandedCount);
+        tab.awaitText("main", "Peak rebound, planned or measured if higher");
         tab.saveScreenshot("event-ramp");
     }
 

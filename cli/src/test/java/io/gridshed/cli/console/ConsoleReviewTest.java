@@ -228,7 +228,6 @@ class ConsoleReviewTest extends ConsoleFixture {
                 .containsPattern("Highest target 0.09 MW now 0.08 MW .* Homes ≈ [1-9]\\d+ ");
         cluster.runCli("event cancel pause");
         tab.awaitText(".event-summary", "Cancel", "Target0.020 MW");
-        tab.awaitText("main", "Peak rebound, planned or measured if higher");
         tab.saveScreenshot("cancelled-steps");
     }
 
