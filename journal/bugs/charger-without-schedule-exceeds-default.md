@@ -10,6 +10,9 @@
 
 **Cost.** An unlisted model without a schedule is no longer curtailed, and neither is the example charger of 44df8a5a until it is listed. A model that is listed although it stays suspended after 0 A is not resumed: any limit that resumes it can exceed a default.
 
-**Tests.** `ForeignLimitsTest.raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule`, `onlyPausesAChargerWithoutACompositeSchedule` and `sendsNoResumingLimitToAChargerWithoutACompositeSchedule`.
+**What failed.** The first version never resumed such a charger. An independent test of the fix upgraded while 44df8a5a probed five at 0 A, and all stayed without charge.
+An unlisted charger that connects with the connector's profile now gets 6 A until it charges. That happens once, after an upgrade or the model's removal from the list, and can exceed only a default of 0 A.
+
+**Tests.** `ChargerQuirkTest.resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause`, `ForeignLimitsTest.raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule`, `onlyPausesAChargerWithoutACompositeSchedule` and `sendsNoResumingLimitToAChargerWithoutACompositeSchedule`.
 
 **Changed tests.** Four tests of `ChargerQuirkTest` required a limit above 0 A on such a charger; they now use one with a schedule. `INVALID_CONFIGURATION_JSON` also corrupted the composite schedule, and had passed through the guess. It now corrupts only the configuration.

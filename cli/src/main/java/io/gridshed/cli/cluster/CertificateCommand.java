@@ -66,7 +66,9 @@ public final class CertificateCommand {
     }
 
     private int printResult(String result) {
-        command.commandLine().getOut().println(result + " Install the bundles, and restart one node at a time.");
+        command.commandLine()
+                .getOut()
+                .println(result + " Install the bundles, and restart one node or connector process at a time.");
         return ExitStatus.SUCCESS;
     }
 }

@@ -54,6 +54,7 @@ final class ProfileReconciler {
     private boolean isAwaitingTransaction;
 
     private boolean hasWritten;
+    private boolean hasClearedUnknownProfile;
     private boolean isPauseInherited;
     private boolean isRemoved;
     private long transactionIdDeadlineMillis;
@@ -210,7 +211,7 @@ final class ProfileReconciler {
         int minWatts = context.settings().getMinChargingWatts();
         int limitWatts = Math.min(
                 Math.max(device.getProfile().ratedWatts(), minWatts),
-                foreignLimits.findAllowedWatts(nowMillis, endMillis));
+                isPauseUnqualified() ? minWatts : foreignLimits.findAllowedWatts(nowMillis, endMillis));
         ChargingProfile planned = accepted.planned();
         if (planned != null && planned.isActiveAt(nowMillis)) {
             limitWatts = Math.min(limitWatts, planned.limitWatts());
@@ -267,6 +268,16 @@ final class ProfileReconciler {
                 && resumeAttempt.directive().equals(directive)
                 && nowMillis < resumeAttempt.endMillis()
                 && outlet.isSuspended();
+    }
+
+    /**
+     * Returns whether a charger without a schedule had a profile that the present settings would not give it. Nobody vouches that it
+     * resumes by itself, and the minimum current can exceed only a default of 0 A.
+     */
+    private boolean isPauseUnqualified() {
+        return hasClearedUnknownProfile
+                && foreignLimits.isScheduleMissing()
+                && !planner.needsOnlyPauses(/* directive= */ null, setup.getModel());
     }
 
     private boolean mayReplaceProfile() {
@@ -388,6 +399,7 @@ final class ProfileReconciler {
             if (wasHeldProfileUnknown && write.profile() == null && status.equals("Accepted")) {
                 resumeTracker.recordPause(nowMillis);
                 foreignLimits.recordOwnProfile();
+                hasClearedUnknownProfile = true;
             }
             curtailments.addChange(nowMillis, write.directive().sequenceNumber(), write.planned());
             boolean hasEnded = write.directive().endMillis() - ChargerClock.TOLERANCE_MILLIS < nowMillis + 1000;

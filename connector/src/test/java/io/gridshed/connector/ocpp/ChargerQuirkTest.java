@@ -232,6 +232,24 @@ class ChargerQuirkTest {
         assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
     }
 
+    /** Earlier releases probed such a charger at 0 A. */
+    @Test
+    void resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause() {
+        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE};
+        fixture.restartConnector(quirks);
+        TestCharger charger = fixture.connectCharger(quirks);
+        charger.sendCurtailment(0, 600);
+        fixture.advanceSeconds(30);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        fixture.restartConnector();
+        charger.openConnection();
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+        assertThat(charger.listSentLimits()).containsExactly(0, MIN_WATTS);
+    }
+
     @Test
     void resumesARemovedChargerBeforeItsConnectionCloses() {
         fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
