@@ -56,7 +56,7 @@ Cohorts multiply: one per round of addition and second of confirmation. Each ent
 ## Migration
 
 Earlier releases logged no confirmations. Taking their releases as unconfirmed would credit each displaced device to its first event for a whole lease, so `PeriodStep` takes them as confirmed at once.
-A restatement therefore lost the credit that a reading's status gave an offline, displaced device, until it [kept the signed credit](interval-shares.md#credit-from-before-the-upgrade). A device that was between two regions at the upgrade rests from its release, up to 15 minutes early.
+A restatement therefore lost the credit that a reading's status gave an offline, displaced device, until it [kept the signed credit](interval-shares.md#credit-from-before-the-upgrade). A device that was between two regions at the upgrade [rested up to 15 minutes too little](bugs/upgrade-curtails-unmetered-devices.md).
 
 ## Replaced tests
 

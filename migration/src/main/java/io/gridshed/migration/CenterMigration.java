@@ -31,7 +31,7 @@ public final class CenterMigration implements ReleasedStateMachine {
         return new MigratingStateMachine(live, () -> new CenterMigration(grid), FILE_NAME, nodeDirectory);
     }
 
-    private List<MigrationStep<CenterStateV4, SnapshotRecord>> listSteps() {
+    private List<MigrationStep<CenterStateV4, SnapshotRecord>> listSteps(boolean skipsVersion5) {
         List<MigrationStep<CenterStateV4, SnapshotRecord>> steps = new ArrayList<>();
         steps.add(new DeviceColumnStep<>(
                 SnapshotRecord::getDevicePage,
@@ -40,6 +40,9 @@ public final class CenterMigration implements ReleasedStateMachine {
         steps.add(new RecoveryRecordStep());
         steps.add(new DecisionPrincipalStep());
         steps.add(new CenterOwnershipStep(grid));
+        if (skipsVersion5) {
+            steps.add(new TransferRestSteps.CenterStep());
+        }
         return steps;
     }
 
@@ -48,9 +51,9 @@ public final class CenterMigration implements ReleasedStateMachine {
     }
 
     @Override
-    public List<SnapshotRecord> convertState() {
-        List<SnapshotRecord> records =
-                SnapshotConverter.convertParts(state, state.captureSnapshot(), SnapshotRecord.parser(), listSteps());
+    public List<SnapshotRecord> convertState(boolean skipsVersion5) {
+        List<SnapshotRecord> records = SnapshotConverter.convertParts(
+                state, state.captureSnapshot(), SnapshotRecord.parser(), listSteps(skipsVersion5));
         SnapshotRecord.Builder header = records.getFirst().toBuilder();
         header.getHeaderBuilder().setFormatVersion(MigratingStateMachine.CONVERTED_VERSION);
         records.set(0, header.build());

@@ -35,13 +35,17 @@ public final class ControlMigration implements ReleasedStateMachine {
                 live, () -> new ControlMigration(nodeDirectory, grid), FILE_NAME, nodeDirectory);
     }
 
-    private List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps() {
+    private List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps(boolean skipsVersion5) {
         List<MigrationStep<RegionStateMachineV4, SnapshotPart>> steps = new ArrayList<>();
         steps.add(new DeviceColumnStep<>(part -> part, page -> page));
         steps.add(new ReplacedOptOutStep());
         steps.add(new CellOwnershipStep(grid));
         steps.add(new PeriodStep());
         steps.add(new UsageStep());
+        if (skipsVersion5) {
+            steps.add(new UnmeteredOptOutStep());
+            steps.add(new TransferRestSteps.CellStep());
+        }
         return steps;
     }
 
@@ -50,10 +54,10 @@ public final class ControlMigration implements ReleasedStateMachine {
     }
 
     @Override
-    public List<SnapshotPart> convertState() {
+    public List<SnapshotPart> convertState(boolean skipsVersion5) {
         RegionStateMachineV4 released = state.toVersion4();
         List<SnapshotPart> parts = SnapshotConverter.convertParts(
-                released, released.captureSnapshot(), SnapshotPart.parser(), listSteps());
+                released, released.captureSnapshot(), SnapshotPart.parser(), listSteps(skipsVersion5));
         SnapshotPart.Builder header = parts.getFirst().toBuilder();
         header.getHeaderBuilder().setFormatVersion(MigratingStateMachine.CONVERTED_VERSION);
         parts.set(0, header.build());

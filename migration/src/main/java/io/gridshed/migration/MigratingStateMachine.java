@@ -37,8 +37,8 @@ final class MigratingStateMachine implements StateMachine {
     /** Null unless the state has one of the frozen versions. */
     private @Nullable ReleasedStateMachine released;
 
-    /** Whether {@link #live} holds the conversion of the present state of {@link #released}. */
-    private boolean isConverted;
+    /** The version of the checkpoint for which {@link #live} holds the conversion of the present state of {@link #released}, or 0. */
+    private int preparedVersion;
 
     /** That of the last entry or snapshot, and at least {@link #LAST_FROZEN_VERSION}. */
     private volatile int version = LAST_FROZEN_VERSION;
@@ -66,7 +66,7 @@ final class MigratingStateMachine implements StateMachine {
             return replayEntry(index, entry);
         }
         boolean isMigration = entryVersion > version && (released != null || version == CONVERTED_VERSION);
-        convertState();
+        convertState(entryVersion);
         released = null;
         // The archive's hash chain has no checkpoint of version 5.
         byte[] result = Arrays.equals(entry, VERSION_5_CHECKPOINT) ? NO_RESULT : live.applyEntry(index, entry);
@@ -88,7 +88,7 @@ final class MigratingStateMachine implements StateMachine {
     public synchronized void restoreSnapshot(Path directory) throws IOException {
         int snapshotVersion = Math.max(LAST_FROZEN_VERSION, readSnapshotVersion(directory.resolve(snapshotFileName)));
         if (snapshotVersion == LAST_FROZEN_VERSION) {
-            isConverted = false;
+            preparedVersion = 0;
             getReleased().restoreSnapshot(directory);
         } else {
             live.restoreSnapshot(directory);
@@ -104,7 +104,7 @@ final class MigratingStateMachine implements StateMachine {
 
     @Override
     public byte[] prepareCheckpoint() {
-        convertState();
+        convertState(CURRENT_VERSION);
         return Checkpoints.createCurrentEntry();
     }
 
@@ -118,11 +118,12 @@ final class MigratingStateMachine implements StateMachine {
      *
      * @throws IllegalStateException with the name of the step that failed
      */
-    private synchronized void convertState() {
-        if (released == null || isConverted) {
+    private synchronized void convertState(int checkpointVersion) {
+        if (released == null || preparedVersion == checkpointVersion) {
             return;
         }
-        writeConvertedSnapshot(released);
+        preparedVersion = 0;
+        writeConvertedSnapshot(released, checkpointVersion > CONVERTED_VERSION);
         SnapshotConverter.runStep("LoadSnapshot", () -> {
             try {
                 live.restoreSnapshot(temporaryDirectory);
@@ -130,12 +131,12 @@ final class MigratingStateMachine implements StateMachine {
                 DurableFiles.deleteTree(temporaryDirectory);
             }
         });
-        isConverted = true;
+        preparedVersion = checkpointVersion;
     }
 
     /** The messages are garbage by the time that the live state machine loads them, so memory holds two copies at most. */
-    private void writeConvertedSnapshot(ReleasedStateMachine source) {
-        var parts = source.convertState();
+    private void writeConvertedSnapshot(ReleasedStateMachine source, boolean skipsVersion5) {
+        var parts = source.convertState(skipsVersion5);
         SnapshotConverter.runStep(
                 "WriteSnapshot",
                 () -> MessageFiles.writeMessages(
@@ -143,7 +144,7 @@ final class MigratingStateMachine implements StateMachine {
     }
 
     private byte[] replayEntry(long index, byte[] entry) {
-        isConverted = false;
+        preparedVersion = 0;
         try {
             return getReleased().applyEntry(index, entry);
         } catch (RuntimeException e) {

@@ -9,7 +9,8 @@ interface ReleasedStateMachine extends StateMachine {
     /**
      * Returns the state as the messages of a present snapshot, and changes nothing.
      *
+     * @param skipsVersion5 false if release 44df8a5a has converted this state, which must then give the same messages as it did there
      * @throws IllegalStateException with the name of the step that failed
      */
-    List<? extends Message> convertState();
+    List<? extends Message> convertState(boolean skipsVersion5);
 }

@@ -3,13 +3,17 @@ package io.gridshed.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.protobuf.TextFormat;
 import io.gridshed.core.format.StoredMessages;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.RecordedAction;
+import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.migration.v4.proto.ControlLogV4;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
@@ -19,6 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MigratingStateMachineTest {
     private static final int NEW_VERSION = RegionStateMachine.FORMAT.currentVersion();
@@ -65,6 +71,39 @@ class MigratingStateMachineTest {
         assertThat(follower.migrating.isSnapshotRequired()).isTrue();
         assertThat(follower.installSnapshotOn(new Replica()).migrating.isMigrationPending())
                 .isFalse();
+    }
+
+    /** Release 44df8a5a selected such devices from its own checkpoint on. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void optsOutTheUnmeteredDevicesUnlessVersion5HasRun(int checkpointVersion) throws IOException {
+        replica.applyOldEntry(2, "initialize_cell_id: 'cell'");
+        replica.applyOldEntry(3, "registry_change { center_sequence: 1 set_epoch { cell_id: 'cell' epoch: 1 } }");
+        replica.applyOldEntry(4, """
+                registry_change { center_sequence: 2 enroll_devices {
+                  devices { device_id: 'metered' rated_watts: 1000 }
+                  devices { device_id: 'unmetered' rated_watts: 1000 metering_kind: 2 } } }""");
+        var _ = replica.migrating.prepareCheckpoint();
+
+        replica.migrating.applyEntry(5, Checkpoints.createEntry(checkpointVersion));
+        replica.applyAction(6, NEW_VERSION, "new");
+        RegionStateMachine state = replica.installSnapshotOn(new Replica()).state;
+
+        List<LocalAuditRecord> records = state.getAuditRecords(0, 10);
+        if (checkpointVersion == 5) {
+            assertThat(replica.listRequestIds()).containsExactly("old", "new");
+            assertThat(state.streamRestrictions()).isEmpty();
+            return;
+        }
+        assertThat(records).extracting(LocalAuditRecord::getSequence).containsExactly(1L, 2L, 3L);
+        assertThat(records.get(1).getPreviousHash()).isEqualTo(records.get(0).getHash());
+        assertThat(records.get(2).getPreviousHash()).isEqualTo(records.get(1).getHash());
+        Restriction optOut = records.get(1).getAction().getAddRestriction();
+        assertThat(optOut.getDeviceIdsList()).containsExactly("unmetered");
+        assertThat(state.findRestrictedDevices(optOut.getRestrictionId())
+                        .orElseThrow()
+                        .toArray())
+                .containsExactly(1);
     }
 
     @Test
@@ -131,6 +170,13 @@ class MigratingStateMachineTest {
                             .setLocalAction(action)
                             .build()
                             .toByteArray());
+        }
+
+        void applyOldEntry(long index, String content) throws IOException {
+            var entry =
+                    ControlLogV4.ControlEntry.newBuilder().setFormatVersion(4).setTimeMillis(1);
+            TextFormat.merge(content, entry);
+            migrating.applyEntry(index, entry.build().toByteArray());
         }
 
         Replica installSnapshotOn(Replica follower) throws IOException {

@@ -112,6 +112,30 @@ class OwnershipStepsTest {
         assertOwnersAfterUpgrade(Map.of(0, "north", 1020, "south"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsTheRestOfAMovingDeviceFromTheEndOfItsLease(boolean isReleaseRecorded) throws IOException {
+        center.applyEntry("request { request_id: 'program' put_program { name: 'summer' min_rest_millis: 3600000 } }");
+        deliverItem("north");
+        deliverItem("south");
+        center.applyEntry(
+                "import_devices { region: 'north' devices { device_id: 'd0' rated_watts: 1000 program: 'summer' } }");
+        deliverItem("north");
+        selectDevice("north", 0);
+        requestMove("south", 70);
+        if (isReleaseRecorded) {
+            deliverItem("north");
+        } else {
+            var _ = applyItem("north");
+        }
+
+        regions.forEach((name, region) -> liveCells.put(name, region.migrateState()));
+        deliverLiveItems(center.migrateState());
+
+        assertThat(requireNonNull(liveCells.get("south")).getRegistry().getLastCurtailmentEndMillis(0))
+                .isEqualTo(START_MILLIS + (70 + 900) * 1000L);
+    }
+
     @Test
     void keepsEveryRecordedOwnerBeyondALeaseFromAMove() throws IOException {
         var checkedCount = new AtomicInteger();
@@ -180,7 +204,8 @@ class OwnershipStepsTest {
             change.getEnrollDevicesBuilder()
                     .addDevicesBuilder()
                     .setDeviceId("d0")
-                    .setRatedWatts(1000);
+                    .setRatedWatts(1000)
+                    .setProgram(center.getState().getDirectory().getRecord(0).getProgram());
         }
         var result = getRegion(region)
                 .applyEntry(

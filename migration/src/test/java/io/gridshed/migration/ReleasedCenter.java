@@ -43,7 +43,7 @@ final class ReleasedCenter {
     /** Runs every step, and loads the result. */
     CenterState migrateState() {
         var live = new CenterState(new ResultVersionChains());
-        migration.convertState().forEach(live::restoreRecord);
+        migration.convertState(/* skipsVersion5= */ true).forEach(live::restoreRecord);
         return live;
     }
 }

@@ -62,7 +62,7 @@ final class ReleasedRegion {
     /** Runs every step, and loads the result. */
     RegionStateMachine migrateState() {
         var live = new RegionStateMachine();
-        live.restoreSnapshot(migration.convertState().iterator());
+        live.restoreSnapshot(migration.convertState(/* skipsVersion5= */ true).iterator());
         return live;
     }
 }

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The hash-chained record of actions taken at the region's own API. The apply thread writes; any thread reads. */
-final class LocalAuditLog {
+public final class LocalAuditLog {
     private final RecordTable<LocalAuditRecord> records;
     private final RecordTable<Int64Value> sequencesByRequestId;
     private volatile long lastSequence;
@@ -45,11 +45,17 @@ final class LocalAuditLog {
     }
 
     LocalAuditRecord appendRecord(LocalAuditRecord.Builder record) {
-        record.setSequence(lastSequence + 1).setPreviousHash(lastHash);
-        byte[] hash = Hashing.sha256().hashBytes(record.build().toByteArray()).asBytes();
-        LocalAuditRecord hashed = record.setHash(ByteString.copyFrom(hash)).build();
+        LocalAuditRecord hashed = chainRecord(lastSequence, lastHash, record);
         storeRecord(hashed);
         return hashed;
+    }
+
+    /** Returns {@code record} as the successor of the one with {@code previousSequence} and {@code previousHash}. */
+    public static LocalAuditRecord chainRecord(
+            long previousSequence, ByteString previousHash, LocalAuditRecord.Builder record) {
+        record.setSequence(previousSequence + 1).setPreviousHash(previousHash);
+        byte[] hash = Hashing.sha256().hashBytes(record.build().toByteArray()).asBytes();
+        return record.setHash(ByteString.copyFrom(hash)).build();
     }
 
     void storeRecord(LocalAuditRecord record) {
