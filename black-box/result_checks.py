@@ -25,6 +25,12 @@ def get_share(participant: Json, offset: int) -> Fraction:
     return Fraction(shares[-1]["own_weight"], shares[-1]["total_weight"]) if shares else Fraction(1)
 
 
+def find_settled_end(participant: Json, window_count: int) -> int:
+    """Returns the offset at which the window or the row's overrun ends."""
+    shares = participant.get("interval_shares", [])
+    return max([window_count, *(share["end"] for share in shares if share["own_weight"] > 0 and share["precedence"] == 7)])
+
+
 def may_be_restricted_before_start(history: History, device_id: str, event_id: str) -> bool:
     """Such a device has no row, if it never curtailed."""
     entries = history.device_entries[device_id]
@@ -192,7 +198,8 @@ def check_readings(history: History) -> None:
                     row,
                     values,
                 )
-                for time in owned:
+                settled_end = start + find_settled_end(participant, (end - start) // READING_INTERVAL_S) * READING_INTERVAL_S
+                for time in owned + [time for time in range(end, settled_end, READING_INTERVAL_S) if time not in excluded]:
                     if time in values:
                         share = get_share(participant, (time - start) // READING_INTERVAL_S)
                         credited[device_id, time].append((event_id, manifest["region"], share))

@@ -11,6 +11,9 @@ from fractions import Fraction
 from harness import READING_INTERVAL_S, report_check, require_condition, wait_until
 from mqtt_fleet import Device
 
+# harness adds black-box/ to the module path.
+from result_checks import find_settled_end
+
 # A device's clock bounds make it start and end up to this much off the commanded times.
 MIN_CURTAILED_S = 2
 
@@ -80,7 +83,10 @@ def check_credits(cluster, devices, moved_ids, versions):
         window_count, ramps = (end - start) // READING_INTERVAL_S, parameters["event"]
         for row in rows:
             device_id, excluded = row["participant"]["device_id"], row["participant"]["excluded_intervals"]
-            for offset in range(-ramps["ramp_in_interval_count"], window_count + ramps["ramp_out_interval_count"]):
+            settled_end = find_settled_end(row["participant"], window_count)
+            for offset in range(
+                -ramps["ramp_in_interval_count"], max(settled_end, window_count + ramps["ramp_out_interval_count"])
+            ):
                 key = device_id, start + offset * READING_INTERVAL_S
                 spans[key].add(manifest["event_id"])
                 if 0 <= offset < window_count:
@@ -90,7 +96,7 @@ def check_credits(cluster, devices, moved_ids, versions):
                         (
                             manifest["event_id"],
                             manifest["region"],
-                            "window" if 0 <= offset < window_count else "ramp",
+                            "window" if 0 <= offset < settled_end else "ramp",
                             get_share(row["participant"], offset),
                         )
                     )
@@ -112,7 +118,7 @@ def check_credits(cluster, devices, moved_ids, versions):
             }
             if not obeyed_ids:
                 continue
-            # An offline device obeys an event beyond its end, for which no event pays.
+            # No event pays for an overrun in less than half of an interval, or for that of an event that had not started.
             outcome = owners[key][0][2] if owners[key] else "uncredited" if obeyed_ids & spans[key] else "after_event"
             outcomes[outcome, "moved" if device.device_id in moved_ids else "unmoved"] += 1
             if outcome == "uncredited" or (outcome != "window" and obeyed_ids & windows[key]):

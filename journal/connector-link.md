@@ -122,7 +122,7 @@ No run had a violation, and the most open files sampled in a server process were
 | Result against the truth | +4.6%, -1.2%, +3.7% | **-30.6%**, -4.0%, -2.7% |
 
 The host was short of processors in the second pair. With enough CPU the queue does not speed up the start: its median is 24 s later. The two fast starts without it may have begun with devices still
-connecting, which would also explain their slower submit, so we credit the queue with neither. The error of -30.6% is not traced, because the histories were not kept.
+connecting, which would also explain their slower submit, so we credit the queue with neither. The histories were not kept, but [a result that lacks readings](bugs/short-event-compared-without-readings.md) reproduces the error of -30.6%.
 That event lasted 17 s, in intervals of 60 s, and its result was requested 65 s after the cancel.
 
 `./gridshed demo`, with its chargers and its cloud, had no violation and a result of -1.5% at db035bd2.

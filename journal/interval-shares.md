@@ -38,7 +38,7 @@ With homes of 1.5 devices, at a358df18 and on five new seeds from 19240001, `sho
 
 An emergency keeps a bias of about +0.5%, and the event that it displaces of -0.4%. We suspect that a displaced device sheds less than a fresh one, and did not isolate it.
 The margin still assumes an error of 75% in `handover_seconds`, and is now up to 12% where the error is under 1%. Long rows and day-matching methods get no adjustment.
-Nor do the unsettled ramps: in `after_restore` with steady loads, the first event's ramp-out is -7.8% of its shed, against a true -11.0%. That timeline failed the test of ramps, and is tested for its windows only.
+Nor did the unsettled ramps [before method version 5](bugs/ramp-out-before-next-event.md): in `after_restore` with steady loads, the first event's ramp-out is -7.8% of its shed, against a true -11.0%. That timeline failed the test of ramps.
 `feeder_beside` was already at -1% before this change.
 
 ## Small fleets
@@ -60,7 +60,7 @@ The migration takes old releases as confirmed at once. A restatement therefore e
 in `ResultParticipantsTest`, the log alone credits 5 of the 8 signed minutes. Taking all old releases as unconfirmed would move the credit of every online device instead.
 
 `SignedCredit` keeps an interval that the previous row credits by an earlier method, unless another event's window now has it and so pays for it. Freezing the whole
-old row would pay twice beside an event that has no old version. An interval that no earlier release had credited, because its reading came after the upgrade, follows the log.
+old row would pay twice beside an event that has no old version. An interval that no earlier release had credited, because its reading came after the upgrade, follows [the reading's status](bugs/restatement-of-old-event-underpays.md).
 
 ## Changed checks
 

@@ -54,7 +54,7 @@ Only a move's destination knows the confirmation and its own first selection, fr
 | **The destination computes the boundary, and the center sends all sites the union once** | Chosen. Until then a source's period can end early, but no two overlap. |
 
 An old outbox needs no conversion. A receiver refuses a chunk that it does not own, and the sender routes it again by its present list.
-`OwnershipStepsTest` and `ReadingForwardingTest` cover both on state machines. If 0.2.0 made a move and f5ea7f3c later forwarded curtailed readings from after it, a new version of the source omits those.
+`OwnershipStepsTest` and `ReadingForwardingTest` cover both on state machines. If 0.2.0 made a move and f5ea7f3c later forwarded curtailed readings from after it, the source [credits them by their marker](bugs/restatement-of-old-event-underpays.md).
 
 ## What the tests found
 

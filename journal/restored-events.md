@@ -23,7 +23,7 @@ The entry that ends the rebuild cancels those that had begun, since devices can 
 | The last archived entry | Paid 44% in the audit's case |
 | The end of the archived leases | Rejected by reasoning: with a lagging archive, the cell renewed them for longer |
 | **The rebuild's cancel** | Chosen. The same case credits all 100 whole intervals |
-| The last lease of any offline device | Rejected by reasoning: 15 minutes of every other home's rebound would lower its payment. As after any cancel, what an offline device sheds later is unpaid: 12 of 52 intervals in the audit's second case |
+| The last lease of any offline device | Rejected by reasoning: 15 minutes of every other home's rebound would lower its payment. As after any cancel, what an offline device shed later was unpaid, 12 of 52 intervals in the audit's second case, until it got [its own end](overruns.md) |
 
 ## After a backup
 

@@ -7,6 +7,7 @@ from their shed, and a pause of over 31 days left the event without a result.
 
 **Fix.** The whole intervals of a pause are excluded in both arms. We rejected starting the window after the pause, which would not pay what the devices shed before it.
 
-**What remains.** That does happen if the window would exceed 31 days.
+**What remains.** That does happen if the window would exceed 31 days. A result has one window, and its arrays grow with it. Refusing such a postponement at the center would leave a grid operator's event at its old time,
+and ending the event in the late region would lose that region's later shed. Two windows per result were not attempted. `creditsTheShedBeforeAPauseOfMoreThanAMonth` is expected to fail.
 
 **Tests.** `ResultParticipantsTest.settlesNoPauseOfAPostponementThatArrivesAfterTheStart` and `startsTheWindowAgainAfterAPauseOfMoreThanAMonth`.

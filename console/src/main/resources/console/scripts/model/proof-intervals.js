@@ -2,6 +2,7 @@
 
 const IMPOSSIBLE_FLAG = 4;
 const INTERVAL_COUNT_SHIFT = 8;
+const CURTAILED_WINDOW_PRECEDENCE = 7;
 /** @type {[bit: number, label: string][]} */
 const READING_FLAGS = [
   [2, "Conflict"],
@@ -28,7 +29,7 @@ export function listProofIntervals(
   /** @type {[endOffset: number, name: string][]} */
   const periods = [
     [0, "Ramp-in"],
-    [windowCount, "Event"],
+    [findSettledEnd(row.participant, windowCount), "Event"],
     [windowCount + (parameters.event?.ramp_out_interval_count ?? 0), "Ramp-out"],
   ];
   const indexesByOffset = new Map(readings.interval_offsets.map((offset, index) => [offset, index]));
@@ -69,6 +70,7 @@ export function listProofIntervals(
         shedWh: isCounted ? share * (Number(baselineWh) - Number(meteredWh)) : undefined,
         notes: [
           ...exclusions,
+          ...(period === "Event" && offset >= windowCount ? ["Overrun: the device had missed its release"] : []),
           ...(end > offset + 1 ? [`Reading of ${(end - offset) * parameters.interval_seconds} s`] : []),
           ...(share > 0 && share < 1 ? [`${(100 * share).toFixed(1)}% credited to this event`] : []),
           ...READING_FLAGS.filter(([bit]) => flags & bit).map(([, label]) => label),
@@ -76,6 +78,17 @@ export function listProofIntervals(
       };
     })
     .filter(({ period, meteredWh }) => period === "Event" || meteredWh !== undefined);
+}
+
+/**
+ * Returns the offset at which the window ends or, for a device that had missed its release, its overrun.
+ *
+ * @param {Api.Participant} participant
+ * @param {number} windowCount
+ */
+function findSettledEnd({ interval_shares: shares = [] }, windowCount) {
+  const settled = shares.filter((share) => share.own_weight > 0 && share.precedence === CURTAILED_WINDOW_PRECEDENCE);
+  return Math.max(windowCount, ...settled.map((share) => share.end));
 }
 
 /**

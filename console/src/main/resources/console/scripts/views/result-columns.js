@@ -68,6 +68,8 @@ export function describeCoverage({ coverage, missing_interval_count: missingCoun
       `${formatPercent(coverage.measured_interval_count, coverage.expected_interval_count)} of intervals measured`,
     coverage.unfinished_interval_count > 0 && "The last interval had not ended",
     coverage.estimated_shed_wh !== 0 && `${formatKilowattHours(coverage.estimated_shed_wh)} kWh estimated from runtime`,
+    coverage.overrun_shed_wh !== undefined &&
+      `${formatKilowattHours(coverage.overrun_shed_wh)} kWh after the window, from devices that had missed their release`,
     coverage.no_margin_device_count > 0 &&
       `No 95% interval for ${formatKilowattHours(coverage.no_margin_shed_wh)} kWh of ${formatCount(coverage.no_margin_device_count, "device")}`,
   ].filter((text) => text !== false);

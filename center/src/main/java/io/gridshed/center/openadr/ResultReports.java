@@ -60,7 +60,7 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
                 totals.computeMarginWh() / 1000.0,
                 CONFIDENCE_PERCENT);
         List<ValuesMap> payloads = Lists.newArrayList(
-                createPayload(descriptor.payloadType(), -totals.shedWh() / 1000.0),
+                createPayload(descriptor.payloadType(), -totals.computeWindowShedWh() / 1000.0),
                 createPayload("DATA_QUALITY", isEstimated ? "ESTIMATED" : "OK"),
                 createPayload("GRIDSHED_RESULT_VERSION", manifest.version()),
                 createPayload("GRIDSHED_RESULT_STAGE", manifest.stage()),

@@ -152,6 +152,8 @@ final class ProofCommand extends OperatorCommand {
         if (proof.rampInBaselineWh() != null) {
             baselinesWh.addAll(0, proof.rampInBaselineWh());
         }
+        int windowCount = parameters.countWindowIntervals();
+        int settledEnd = proof.row().participant().findSettledEnd(windowCount);
         for (int index = 0; index < readings.intervalOffsets().length; index++) {
             int offset = readings.intervalOffsets()[index];
             int intervalCount = ReadingFlags.getIntervalCount(readings.flags()[index]);
@@ -160,7 +162,11 @@ final class ProofCommand extends OperatorCommand {
             out.printf(
                     format,
                     OffsetDateTime.ofInstant(parameters.computeIntervalStart(offset), parameters.timeZone()),
-                    share.ownWeight() == 0 ? "excluded" : parameters.findPeriod(offset, offset + intervalCount),
+                    share.ownWeight() == 0
+                            ? "excluded"
+                            : offset >= windowCount && offset < settledEnd
+                                    ? "overrun"
+                                    : parameters.findPeriod(offset, offset + intervalCount),
                     readings.energyWh()[index],
                     formatBaseline(baselinesWh, position, intervalCount),
                     formatNotes(readings.flags()[index], share, parameters));

@@ -105,6 +105,10 @@ public final class ResultText {
         if (coverage.estimatedShedWh() != 0) {
             qualifications.add(formatKilowattHours(coverage.estimatedShedWh()) + " kWh estimated from runtime");
         }
+        if (coverage.resolveOverrunShedWh() != 0) {
+            qualifications.add(formatKilowattHours(coverage.resolveOverrunShedWh())
+                    + " kWh after the window, from devices that had missed their release");
+        }
         if (coverage.noMarginDeviceCount() > 0) {
             qualifications.add("no confidence interval for %s kWh of %d devices"
                     .formatted(formatKilowattHours(coverage.noMarginShedWh()), coverage.noMarginDeviceCount()));

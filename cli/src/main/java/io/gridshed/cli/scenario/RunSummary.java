@@ -40,11 +40,12 @@ final class RunSummary {
             if (verified != null) {
                 output.printf(
                         Locale.ROOT,
-                        "result       %s: verified %,.1f kWh, simulator's truth %,.1f kWh (%+.1f%%)%n",
+                        "result       %s: verified %,.1f kWh, simulator's truth %,.1f kWh (%+.1f%%)%s%n",
                         event.eventId(),
                         verified,
                         event.trueShedKilowattHours(),
-                        100 * (verified / event.trueShedKilowattHours() - 1));
+                        100 * (verified / event.trueShedKilowattHours() - 1),
+                        event.describeCoverage());
             }
         }
         if (!result.check().hasPassed()) {

@@ -9,7 +9,8 @@ public final class ReadingMarkers {
     /** The reading is an even part of a longer row, as releases up to f5ea7f3c stored it. */
     public static final long SPLIT_ROW_INDEX = 1L << 48;
 
-    // Bit 49 is set in readings that release f5ea7f3c forwarded.
+    /** Release f5ea7f3c forwarded the reading to the region whose curtailment the device still obeyed after a move. */
+    private static final long FORMER_OWNER_INDEX = 1L << 49;
 
     /** The reading is an imported estimate. This bit combines with the others. */
     public static final long ESTIMATE_INDEX = 1L << 50;
@@ -27,6 +28,10 @@ public final class ReadingMarkers {
 
     public static boolean isEstimate(long appliedIndex) {
         return (appliedIndex & ESTIMATE_INDEX) != 0;
+    }
+
+    public static boolean isForwardedToFormerOwner(long appliedIndex) {
+        return (appliedIndex & FORMER_OWNER_INDEX) != 0;
     }
 
     public static boolean isMarker(long appliedIndex) {

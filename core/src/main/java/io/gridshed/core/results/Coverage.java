@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param noMarginDeviceCount the treated devices with such a part
  * @param missingErrorWh the standard error that the missing readings add to the extrapolated total. It is null instead of 0, and before
  *     method version 3.
+ * @param overrunShedWh the part of the total that devices shed after the window, because they had missed their release. It is null
+ *     instead of 0.
  */
 public record Coverage(
         long expectedIntervalCount,
@@ -24,8 +26,9 @@ public record Coverage(
         long estimatedShedWh,
         long noMarginShedWh,
         long noMarginDeviceCount,
-        @Nullable Long missingErrorWh) {
-    public static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, null);
+        @Nullable Long missingErrorWh,
+        @Nullable Long overrunShedWh) {
+    public static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, null, null);
 
     public boolean lacksIntervals() {
         return measuredIntervalCount < expectedIntervalCount || unfinishedIntervalCount > 0;
@@ -43,9 +46,14 @@ public record Coverage(
         return missingErrorWh == null ? 0 : missingErrorWh;
     }
 
+    public long resolveOverrunShedWh() {
+        return overrunShedWh == null ? 0 : overrunShedWh;
+    }
+
     /** The errors of missing readings add linearly, because the parts can share their cause. */
     public Coverage addCoverage(Coverage other) {
         long totalErrorWh = resolveMissingErrorWh() + other.resolveMissingErrorWh();
+        long totalOverrunWh = resolveOverrunShedWh() + other.resolveOverrunShedWh();
         return new Coverage(
                 expectedIntervalCount + other.expectedIntervalCount,
                 measuredIntervalCount + other.measuredIntervalCount,
@@ -53,6 +61,7 @@ public record Coverage(
                 estimatedShedWh + other.estimatedShedWh,
                 noMarginShedWh + other.noMarginShedWh,
                 noMarginDeviceCount + other.noMarginDeviceCount,
-                totalErrorWh == 0 ? null : totalErrorWh);
+                totalErrorWh == 0 ? null : totalErrorWh,
+                totalOverrunWh == 0 ? null : totalOverrunWh);
     }
 }

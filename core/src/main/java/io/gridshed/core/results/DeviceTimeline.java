@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.results.EventExtent.Phase;
+import io.gridshed.core.verification.IntervalShare;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,9 +23,18 @@ import java.util.stream.Stream;
  * that interval from an event, so versions with different cuts agree.
  */
 final class DeviceTimeline {
-    /** @param weight multiplies the time of the period, relative to those of the other devices of a home */
+    /**
+     * @param weight multiplies the time of the period, relative to those of the other devices of a home
+     * @param overrunEndMillis see {@link EventExtent#findOverrunEndMillis}
+     */
     record Period(
-            EventExtent extent, long commandIndex, long startMillis, long endMillis, int deviceIndex, long weight) {
+            EventExtent extent,
+            long commandIndex,
+            long startMillis,
+            long endMillis,
+            int deviceIndex,
+            long weight,
+            long overrunEndMillis) {
         boolean overlapsRange(long fromMillis, long toMillis) {
             return startMillis < toMillis && endMillis > fromMillis;
         }
@@ -33,7 +43,7 @@ final class DeviceTimeline {
     /**
      * The division of one interval. An event's share is its weight divided by the sum of the weights.
      *
-     * @param precedence see {@link io.gridshed.core.verification.IntervalShare}. Every interval with a period precedes those without.
+     * @param precedence see {@link IntervalShare}. Every interval with a period precedes those without.
      */
     record Weights(Map<EventExtent, Long> millisByEvent, int precedence) {}
 
@@ -85,6 +95,7 @@ final class DeviceTimeline {
      *
      * <p>Of the events with a period in the interval, only those in the highest {@link Phase} count, so no unsettled ramp takes
      * a payment from a window. Where periods overlap, the older applies: the device is not known to have the newer command.
+     * Outside their windows, an overrun is settled: by an event that has curtailed the device and still lasts, or else by its own.
      */
     Weights computeWeights(long fromMillis, long toMillis) {
         List<Period> overlapping = periods.stream()
@@ -97,30 +108,53 @@ final class DeviceTimeline {
                 .map(period -> period.extent.findPhase(fromMillis))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
+        List<Period> overruns = overlapping.stream()
+                .filter(period -> period.overrunEndMillis >= toMillis && period.extent.hasEndedBy(fromMillis))
+                .toList();
+        if (highestPhase == Phase.WINDOW || overruns.isEmpty()) {
+            return new Weights(
+                    divideTime(
+                            overlapping.stream()
+                                    .filter(period -> period.extent.findPhase(fromMillis) == highestPhase)
+                                    .toList(),
+                            fromMillis,
+                            toMillis),
+                    CURTAILED_PRECEDENCE + highestPhase.precedence);
+        }
+        return new Weights(
+                streamCurtailingEvents(toMillis)
+                        .filter(extent -> extent.findPhase(fromMillis) == Phase.WINDOW)
+                        .findFirst()
+                        .map(extent -> Map.of(extent, toMillis - fromMillis))
+                        .orElseGet(() -> divideTime(overruns, fromMillis, toMillis)),
+                IntervalShare.CURTAILED_WINDOW_PRECEDENCE);
+    }
+
+    private static Map<EventExtent, Long> divideTime(List<Period> overlapping, long fromMillis, long toMillis) {
         Map<EventExtent, Long> weights = new LinkedHashMap<>();
         Map<Integer, RangeSet<Long>> remainingByDevice = new HashMap<>();
         for (Period period : overlapping) {
-            if (period.extent.findPhase(fromMillis) == highestPhase) {
-                RangeSet<Long> remaining = remainingByDevice.computeIfAbsent(
-                        period.deviceIndex, _ -> TreeRangeSet.create(List.of(Range.closedOpen(fromMillis, toMillis))));
-                Range<Long> range = Range.closedOpen(period.startMillis, period.endMillis);
-                for (Range<Long> part : remaining.subRangeSet(range).asRanges()) {
-                    weights.merge(
-                            period.extent, period.weight * (part.upperEndpoint() - part.lowerEndpoint()), Long::sum);
-                }
-                remaining.remove(range);
+            RangeSet<Long> remaining = remainingByDevice.computeIfAbsent(
+                    period.deviceIndex, _ -> TreeRangeSet.create(List.of(Range.closedOpen(fromMillis, toMillis))));
+            Range<Long> range = Range.closedOpen(period.startMillis, period.endMillis);
+            for (Range<Long> part : remaining.subRangeSet(range).asRanges()) {
+                weights.merge(period.extent, period.weight * (part.upperEndpoint() - part.lowerEndpoint()), Long::sum);
             }
+            remaining.remove(range);
         }
-        return new Weights(weights, CURTAILED_PRECEDENCE + highestPhase.precedence);
+        return weights;
+    }
+
+    /** Returns the event of each period that starts before {@code timeMillis}, newest command first. */
+    private Stream<EventExtent> streamCurtailingEvents(long timeMillis) {
+        return periods.reversed().stream()
+                .filter(period -> period.startMillis < timeMillis)
+                .map(Period::extent);
     }
 
     /** An interval without a period belongs to the event that curtailed the device last or, before that, selected it first. */
     private Weights computeIdleWeights(long fromMillis, long toMillis) {
-        return Stream.concat(
-                        periods.reversed().stream()
-                                .filter(period -> period.startMillis < toMillis)
-                                .map(Period::extent),
-                        getSelections().stream())
+        return Stream.concat(streamCurtailingEvents(toMillis), getSelections().stream())
                 .filter(extent -> extent.findPhase(fromMillis) != Phase.UNMEASURED)
                 .findFirst()
                 .map(extent ->

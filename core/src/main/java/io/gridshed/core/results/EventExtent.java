@@ -8,9 +8,12 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
 import io.gridshed.core.dispatch.Strata;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.PeriodCohort;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.VerificationParameters;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -22,7 +25,7 @@ import org.roaringbitmap.RoaringBitmap;
  * indexed by page, so a feeder's result costs neither the devices nor the cohorts of a regional event beside it.
  */
 final class EventExtent {
-    /** What an event's result does with an interval, in ascending precedence. Only the window is settled. */
+    /** What an event's result does with an interval, in ascending precedence. Only the window and overruns are settled. */
     enum Phase {
         UNMEASURED(0),
         REBOUND(1),
@@ -44,6 +47,11 @@ final class EventExtent {
     private final RangeSet<Long> pauses;
     private final long intervalMillis;
     private final long reboundEndMillis;
+
+    /** The event's last log index up to its window's end; 0 if it settles no overrun. */
+    private final long lastWindowLogIndex;
+
+    private final RoaringBitmap overrunDevices = new RoaringBitmap();
     private final ImmutableListMultimap<Integer, PeriodCohort> cohortsByPage;
     private final ImmutableListMultimap<Integer, Selection> selectionsByPage;
 
@@ -54,11 +62,24 @@ final class EventExtent {
         pauses = EventWindow.findPauses(event);
         intervalMillis = parameters.intervalSeconds() * 1000L;
         reboundEndMillis = window.rampOutEndMillis() + parameters.countReboundIntervals() * intervalMillis;
-        cohortsByPage = DevicePages.indexByPage(
-                Streams.stream(event.periods().getCohorts())
-                        .map(cohort -> cohort.withDevices(RoaringBitmap.and(cohort.devices(), participants)))
-                        .toList(),
-                PeriodCohort::devices);
+        lastWindowLogIndex = parameters.resolveMethodVersion() >= 5 && window.startMillis() < window.endMillis()
+                ? LongStream.concat(
+                                event.changes().stream()
+                                        .filter(change -> change.timeMillis() <= window.endMillis())
+                                        .mapToLong(AssignmentChange::logIndex),
+                                event.revisions().stream()
+                                        .filter(revision -> revision.timeMillis() <= window.endMillis())
+                                        .mapToLong(EventRevision::logIndex))
+                        .max()
+                        .orElse(0)
+                : 0;
+        List<PeriodCohort> cohorts = Streams.stream(event.periods().getCohorts())
+                .map(cohort -> cohort.withDevices(RoaringBitmap.and(cohort.devices(), participants)))
+                .toList();
+        cohorts.stream()
+                .filter(cohort -> findOverrunEndMillis(cohort, cohort.getLatestEndMillis()) > window.endMillis())
+                .forEach(cohort -> overrunDevices.or(cohort.devices()));
+        cohortsByPage = DevicePages.indexByPage(cohorts, PeriodCohort::devices);
         selectionsByPage = DevicePages.indexByPage(
                 event.changes().stream()
                         .map(change -> new Selection(
@@ -73,6 +94,28 @@ final class EventExtent {
 
     long getReboundEndMillis() {
         return reboundEndMillis;
+    }
+
+    boolean hasEndedBy(long timeMillis) {
+        return window.endMillis() <= timeMillis;
+    }
+
+    /**
+     * Returns the end of a period's overrun, or the window's end if it has none. A period overruns if the region replaced its command
+     * by the window's end, and the device has not confirmed that. The overrun has each later interval of which the period covers half.
+     */
+    long findOverrunEndMillis(PeriodCohort cohort, long periodEndMillis) {
+        long supersededIndex = cohort.period().getSupersededIndex();
+        if (supersededIndex == 0 || supersededIndex > lastWindowLogIndex || hasEndedBy(cohort.getStartMillis())) {
+            return window.endMillis();
+        }
+        long roundedMillis = Math.floorDiv(periodEndMillis + intervalMillis / 2, intervalMillis) * intervalMillis;
+        return Math.clamp(roundedMillis, window.endMillis(), reboundEndMillis);
+    }
+
+    /** Returns false if no participant from {@code firstIndex} to {@code endIndex}, exclusive, has an overrun. */
+    boolean mayOverrun(int firstIndex, int endIndex) {
+        return overrunDevices.intersects(firstIndex, endIndex);
     }
 
     Phase findPhase(long intervalStartMillis) {
@@ -145,12 +188,14 @@ final class EventExtent {
     }
 
     private DeviceTimeline.Period createPeriod(PeriodCohort cohort, int deviceIndex, long weight) {
+        long endMillis = cohort.getEndMillis(deviceIndex);
         return new DeviceTimeline.Period(
                 this,
                 cohort.period().getCommandIndex(),
                 cohort.getStartMillis(),
-                cohort.getEndMillis(deviceIndex),
+                endMillis,
                 deviceIndex,
-                weight);
+                weight,
+                findOverrunEndMillis(cohort, endMillis));
     }
 }

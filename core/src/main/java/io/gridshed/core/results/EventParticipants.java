@@ -20,6 +20,7 @@ import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.UnitSpan;
 import io.gridshed.core.verification.VerificationParameters;
@@ -60,6 +61,7 @@ public final class EventParticipants implements ParticipantPages {
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
     private final List<IntervalRange> pauses;
+    private final ReadingLoader statusLoader;
 
     /** All events must be as of the same control index. */
     public EventParticipants(
@@ -67,20 +69,22 @@ public final class EventParticipants implements ParticipantPages {
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
-        this(event, otherEvents, registry, parameters, List.of());
+        this(event, otherEvents, registry, parameters, List.of(), (_, _, _) -> null);
     }
 
     /**
      * @param creditedIntervals those that no treated device may own; see {@link LostResults#listCreditedIntervals}
+     * @param statusLoader see {@link ReportedCredit}
      */
     public EventParticipants(
             RegionEvent event,
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters,
-            List<IntervalRange> creditedIntervals) {
+            List<IntervalRange> creditedIntervals,
+            ReadingLoader statusLoader) {
         this.event = event;
-
+        this.statusLoader = statusLoader;
         this.parameters = parameters;
         this.creditedIntervals = creditedIntervals;
         this.registry = registry;
@@ -163,6 +167,7 @@ public final class EventParticipants implements ParticipantPages {
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
         Map<Integer, DeviceTimeline> timelines = ownership.buildTimelines(firstIndex);
+        var reported = new ReportedCredit(event, parameters.countWindowIntervals(), firstIndex, statusLoader);
         List<Participant> page = new ArrayList<>();
         for (Int2ObjectMap.Entry<RosterMember> entry :
                 roster.readPage(participants, firstIndex, previousRows).int2ObjectEntrySet()) {
@@ -176,6 +181,7 @@ public final class EventParticipants implements ParticipantPages {
                             stratumIndexes[slot],
                             histories[slot],
                             timelines.get(slot),
+                            reported,
                             previous[slot])));
         }
         return page;
@@ -187,6 +193,7 @@ public final class EventParticipants implements ParticipantPages {
             int stratum,
             String history,
             @Nullable DeviceTimeline timeline,
+            ReportedCredit reported,
             @Nullable Participant previous) {
         DeviceType type = stratum == NO_STRATUM ? registry.getDeviceType(deviceIndex) : strata.getDeviceType(stratum);
         var member = new IntervalOwnership.Member(
@@ -203,9 +210,13 @@ public final class EventParticipants implements ParticipantPages {
         List<IntervalRange> excluded = mergeRanges(Iterables.concat(shares.excludedIntervals(), unowned));
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(unowned, intervalShares);
-        if (previous != null && previous.treated() && !excluded.isEmpty()) {
+        if (member.isTreated() && !excluded.isEmpty()) {
             List<IntervalRange> kept = SignedCredit.listKeptIntervals(
-                    previous, excluded, shares.intervalShares(), parameters.countWindowIntervals());
+                    previous,
+                    reported.listIntervals(deviceIndex, shares.intervalShares(), unowned),
+                    excluded,
+                    shares.intervalShares(),
+                    parameters.countWindowIntervals());
             kept.forEach(range -> intervalShares.add(IntervalShare.createSignedCredit(range)));
             RangeSet<Integer> remaining = IntervalRange.toRangeSet(excluded);
             remaining.removeAll(IntervalRange.toRangeSet(kept));

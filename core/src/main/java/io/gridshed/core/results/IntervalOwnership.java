@@ -10,6 +10,7 @@ import io.gridshed.core.verification.CurtailedSpan.Source;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.core.verification.Verifier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -75,15 +77,16 @@ final class IntervalOwnership {
                         || adjustmentRanges.stream().anyMatch(range -> affectsRange(other, range)))
                 .map(other -> new EventExtent(other, participants, parameters))
                 .toList();
-        var window = new IntervalRange(0, parameters.countWindowIntervals());
+        var adjusted = new IntervalRange(0, parameters.countAdjustedIntervals());
         hasHandovers = parameters.method() == BaselineMethod.CONTROL_GROUP
-                && otherExtents.stream().anyMatch(other -> affectsRange(other.getEvent(), window));
+                && otherExtents.stream().anyMatch(other -> affectsRange(other.getEvent(), adjusted));
     }
 
-    /** Returns the timelines of a page's selected devices by slot, or none if no other event has a device there. */
+    /** Returns the timelines of a page's selected devices by slot, or none if it has neither another event's device nor an overrun. */
     Map<Integer, DeviceTimeline> buildTimelines(int firstIndex) {
         Map<Integer, DeviceTimeline> bySlot = new HashMap<>();
-        if (otherExtents.stream().anyMatch(extent -> extent.hasDevicesInPage(firstIndex))) {
+        if (ownExtent.mayOverrun(firstIndex, firstIndex + Verifier.PAGE_SIZE)
+                || otherExtents.stream().anyMatch(extent -> extent.hasDevicesInPage(firstIndex))) {
             for (EventExtent extent : Iterables.concat(List.of(ownExtent), otherExtents)) {
                 extent.fillTimelines(firstIndex, slot -> bySlot.computeIfAbsent(slot, _ -> new DeviceTimeline()));
             }
@@ -91,12 +94,13 @@ final class IntervalOwnership {
         return bySlot;
     }
 
-    /** Returns one timeline of all {@code deviceIndexes}, or null if no other event has selected any. */
+    /** Returns one timeline of all {@code deviceIndexes}, or null if no other event has selected any and none has an overrun. */
     @Nullable
     DeviceTimeline buildHomeTimeline(int[] deviceIndexes) {
         var timeline = new DeviceTimeline();
         otherExtents.forEach(extent -> extent.fillHomeTimeline(deviceIndexes, timeline));
-        if (timeline.getSelections().isEmpty()) {
+        if (timeline.getSelections().isEmpty()
+                && IntStream.of(deviceIndexes).noneMatch(index -> ownExtent.mayOverrun(index, index + 1))) {
             return null;
         }
         ownExtent.fillHomeTimeline(deviceIndexes, timeline);
@@ -117,7 +121,7 @@ final class IntervalOwnership {
             excluded.add(new IntervalRange(measured.start(), member.firstOffset));
         }
         if (timeline == null || timeline.getSelections().stream().allMatch(ownExtent::equals)) {
-            return new Shares(excluded, List.of(), 0);
+            return new Shares(excluded, timeline == null ? List.of() : listOverrunShares(timeline), 0);
         }
         List<IntervalShare> shares = new ArrayList<>();
         double handoverMillis = 0;
@@ -141,7 +145,18 @@ final class IntervalOwnership {
         return new Shares(excluded, shares, (int) (handoverMillis / 1000));
     }
 
-    /** Returns the device's periods up to the window's end, from the last one that began before the window. */
+    /** Returns the shares of a device or home that no other event has selected. */
+    private List<IntervalShare> listOverrunShares(DeviceTimeline timeline) {
+        int windowCount = parameters.countWindowIntervals();
+        int endOffset = timeline.getPeriods().stream()
+                .mapToInt(period -> computeOffset(period.overrunEndMillis()))
+                .reduce(windowCount, Math::max);
+        return endOffset == windowCount
+                ? List.of()
+                : List.of(new IntervalShare(windowCount, endOffset, 1, 1, IntervalShare.CURTAILED_WINDOW_PRECEDENCE));
+    }
+
+    /** Returns the device's periods up to the end of the ramp-out, from the last one that began before the window. */
     List<CurtailedSpan> listSpans(Member member, @Nullable DeviceTimeline timeline) {
         if (!hasHandovers || timeline == null) {
             return List.of();
@@ -174,7 +189,7 @@ final class IntervalOwnership {
 
     /** Rounds up, so that a span reaches into the same last interval as its period. */
     private int computeWindowSeconds(long timeMillis) {
-        long limitedMillis = Math.min(timeMillis, parameters.windowEnd().toEpochMilli());
+        long limitedMillis = Math.min(timeMillis, computeStartMillis(parameters.countAdjustedIntervals()));
         return (int) Math.ceilDiv(limitedMillis - parameters.windowStart().toEpochMilli(), 1000);
     }
 

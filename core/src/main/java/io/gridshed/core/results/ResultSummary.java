@@ -32,6 +32,9 @@ public final class ResultSummary implements Serializable {
     /** The assumed standard deviation of the shed in {@code handover_seconds}, relative to the event's mean power. */
     private static final double HANDOVER_RELATIVE_ERROR = 0.75;
 
+    /** No reading shows how a long row's shed divides at the window's limits, so the 95% interval extends to about the bound. */
+    private static final double EXTENSION_RELATIVE_ERROR = 0.5;
+
     private final VerificationParameters parameters;
     private final UnitStatistics units = new UnitStatistics();
     private final Map<StratumKey, StratumStatistics> statistics = units.getStrata();
@@ -139,12 +142,16 @@ public final class ResultSummary implements Serializable {
                 variance += stratum.computeSoleUnitShedWh() * stratum.computeSoleUnitShedWh();
             }
         }
+        if (parameters.resolveMethodVersion() >= 5) {
+            double extensionErrorWh = EXTENSION_RELATIVE_ERROR * treated.computeExtensionBoundWh();
+            variance += extensionErrorWh * extensionErrorWh;
+        }
         return Math.sqrt(variance);
     }
 
     /**
      * The readings cannot show whether the missing ones are like them. So in each arm, the missing intervals get a common error of the
-     * root mean square of the measured intervals' shed. Intervals that have not ended are missing for all devices alike.
+     * root mean square of the measured ones: their shed, or the controls' residual. Intervals that have not ended are missing for all devices alike.
      */
     private double computeMissingVariance() {
         long unfinishedCount = parameters.resolveEventFacts().unfinishedIntervalCount();
@@ -155,6 +162,13 @@ public final class ResultSummary implements Serializable {
                 (double) Math.max(0, rows.controlMissingIntervalCount - unfinishedCount * rows.controlCount)
                         / (double) Math.max(1, rows.controlCount * parameters.countWindowIntervals());
         double unmatchedCount = controlMissingFraction * (double) measuredCount;
+        if (parameters.resolveMethodVersion() >= 5) {
+            return treatedMissingCount
+                            * treatedMissingCount
+                            * treated.getSquaredShedSum()
+                            / (double) Math.max(1, measuredCount)
+                    + unmatchedCount * unmatchedCount * treated.computeControlMeanSquare();
+        }
         return (treatedMissingCount * treatedMissingCount + unmatchedCount * unmatchedCount)
                 * treated.getSquaredShedSum()
                 / (double) Math.max(1, measuredCount);
@@ -191,6 +205,7 @@ public final class ResultSummary implements Serializable {
         long missingErrorWh = degreesOfFreedom > 0 && parameters.resolveMethodVersion() >= 3
                 ? Math.round(Math.sqrt(computeMissingVariance()))
                 : 0;
+        long overrunShedWh = treated.getOverrunShedWh();
         return new Coverage(
                 treated.getExpectedIntervalCount(),
                 treated.getMeasuredIntervalCount(),
@@ -204,7 +219,8 @@ public final class ResultSummary implements Serializable {
                         + statistics.values().stream()
                                 .mapToLong(StratumStatistics::countSoleUnitDevices)
                                 .sum(),
-                missingErrorWh == 0 ? null : missingErrorWh);
+                missingErrorWh == 0 ? null : missingErrorWh,
+                overrunShedWh == 0 ? null : overrunShedWh);
     }
 
     /** The variance that a stratum's controls contribute is inversely proportional to their number. */

@@ -47,6 +47,11 @@ public record ResultTotals(
         return Math.max(shedHighWh - shedWh, shedWh - shedLowWh);
     }
 
+    /** Returns {@code shedWh} without {@link Coverage#overrunShedWh}. */
+    public long computeWindowShedWh() {
+        return shedWh - (coverage == null ? 0 : coverage.resolveOverrunShedWh());
+    }
+
     public boolean hasConfidenceInterval() {
         return standardErrorWh > 0 || (degreesOfFreedom != null && degreesOfFreedom > 0);
     }

@@ -7,28 +7,38 @@ import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restatement from dropping credit that an earlier method version signed. Those releases logged no confirmations, and read
- * from an offline device's readings which event it obeyed. The signed row is the only record of that decision.
+ * from an offline device's readings which event it obeyed.
  */
 final class SignedCredit {
     private SignedCredit() {}
 
     /**
-     * Returns the intervals of the window that {@code previous} credits by an earlier method version, that the log excludes, and that no
-     * other event's window has.
+     * Returns the intervals of the window that {@code previous} credits by an earlier method version or that are {@code reported}, that
+     * the log excludes, and that no other event's window has.
+     *
+     * @param reported see {@link ReportedCredit}
      */
     static List<IntervalRange> listKeptIntervals(
-            Participant previous, List<IntervalRange> excluded, List<IntervalShare> shares, int windowCount) {
+            @Nullable Participant previous,
+            List<IntervalRange> reported,
+            List<IntervalRange> excluded,
+            List<IntervalShare> shares,
+            int windowCount) {
         RangeSet<Integer> kept = TreeRangeSet.create();
-        if (previous.intervalShares() == null) {
-            kept.add(Range.closedOpen(0, windowCount));
-            kept.removeAll(IntervalRange.toRangeSet(previous.excludedIntervals()));
+        if (previous != null && previous.treated()) {
+            if (previous.intervalShares() == null) {
+                kept.add(Range.closedOpen(0, windowCount));
+                kept.removeAll(IntervalRange.toRangeSet(previous.excludedIntervals()));
+            }
+            previous.resolveIntervalShares().stream()
+                    .filter(IntervalShare::keepsSignedCredit)
+                    .forEach(share -> kept.add(Range.closedOpen(share.start(), share.end())));
         }
-        previous.resolveIntervalShares().stream()
-                .filter(IntervalShare::keepsSignedCredit)
-                .forEach(share -> kept.add(Range.closedOpen(share.start(), share.end())));
+        kept.addAll(IntervalRange.toRangeSet(reported));
         kept.removeAll(IntervalRange.toRangeSet(excluded).complement());
         shares.stream()
                 .filter(share ->

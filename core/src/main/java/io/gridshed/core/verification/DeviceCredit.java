@@ -17,14 +17,15 @@ final class DeviceCredit {
     private final long[] handoverMilliwattHours;
     private List<IntervalRange> longRows = List.of();
     private Positions positions;
+    private int overrunStart;
 
-    DeviceCredit(Positions eventPositions) {
+    DeviceCredit(Positions eventPositions, int adjustedCount) {
         this.eventPositions = eventPositions;
         positions = eventPositions;
         isExcluded = new boolean[eventPositions.measuredCount()];
         ownWeights = new long[isExcluded.length];
         totalWeights = new long[isExcluded.length];
-        handoverMilliwattHours = new long[eventPositions.countWindowIntervals()];
+        handoverMilliwattHours = new long[adjustedCount];
     }
 
     /**
@@ -53,6 +54,11 @@ final class DeviceCredit {
             positions = positions.includeRow(range);
             setShare(participant.computeShare(row.start(), row.end()));
         }
+        overrunStart = positions.windowEnd();
+        positions = positions.extendWindow(
+                convertOffsets(0, participant.findSettledEnd(eventPositions.countWindowIntervals()))
+                        .end());
+        longRows.forEach(row -> positions = positions.includeRow(row));
         if (participant.treated() || participant.intervalShares() == null) {
             for (int position = 0; position < isExcluded.length; position++) {
                 if (!usesReading(position)) {
@@ -76,9 +82,14 @@ final class DeviceCredit {
         }
     }
 
-    /** Returns the event's periods, rounded outward to the device's own grid. */
+    /** Returns the event's periods, rounded outward to the device's own grid. The window includes any overrun. */
     Positions getPositions() {
         return positions;
+    }
+
+    /** Returns the end of the window on the device's own grid, without its overrun. */
+    int getOverrunStart() {
+        return overrunStart;
     }
 
     /** Returns the positions of each long row. */
@@ -102,13 +113,24 @@ final class DeviceCredit {
         handoverMilliwattHours[windowOffset] = Math.round(1000 * wattHours);
     }
 
-    /** Returns, for each interval of the window, the value of {@link Exposure#computeHandoverWh} in mWh. */
+    /** Returns, for each adjusted interval, the value of {@link Exposure#computeHandoverWh} in mWh. */
     long[] getHandoverMilliwattHours() {
         return handoverMilliwattHours;
     }
 
+    /** Returns the adjustments of the settled intervals. */
     long sumHandoverMilliwattHours() {
-        return ProfileBuilder.sumValues(handoverMilliwattHours, 0, handoverMilliwattHours.length);
+        return ProfileBuilder.sumValues(handoverMilliwattHours, 0, countSettledAdjustments());
+    }
+
+    double sumRampOutHandoverWh() {
+        return (double) ProfileBuilder.sumValues(
+                        handoverMilliwattHours, countSettledAdjustments(), handoverMilliwattHours.length)
+                / 1000;
+    }
+
+    private int countSettledAdjustments() {
+        return Math.min(handoverMilliwattHours.length, positions.windowEnd() - eventPositions.windowStart());
     }
 
     long getOwnWeight(int position) {

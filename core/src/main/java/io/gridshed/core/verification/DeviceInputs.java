@@ -25,7 +25,7 @@ final class DeviceInputs {
     /** The device's usable readings on the event day, by position. */
     final long[] eventDayValues;
 
-    /** The window's usable readings on the grid, whichever event has them. Only a device with curtailed spans fills it. */
+    /** The usable readings on the grid of the intervals that get a handover adjustment, whichever event has them. Only a device with curtailed spans fills it. */
     final long[] windowGridValues;
 
     final Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
@@ -36,13 +36,13 @@ final class DeviceInputs {
         this.readings = readings;
         parameters = verifier.parameters;
         positions = verifier.methodCalendar.positions;
-        credit = new DeviceCredit(positions);
+        credit = new DeviceCredit(positions, parameters.countAdjustedIntervals());
         comparedRange = parameters.computeComparedRange();
         methodProfiles = new ProfileBuilder(verifier.methodCalendar, readings);
         averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);
         fallbackProfiles = new ProfileBuilder(verifier.fallbackCalendar, readings);
         eventDayValues = new long[verifier.fallbackCalendar.positionCount];
-        windowGridValues = new long[positions.countWindowIntervals()];
+        windowGridValues = new long[parameters.countAdjustedIntervals()];
     }
 
     void selectDevice(Participant participant) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * The sums from which {@link HandoverRates} are estimated, over the devices of both arms of a stratum. Each array is indexed by the
- * interval of the window and then by the states of {@link Exposure}, and sums the seconds in that state times a factor.
+ * adjusted interval and then by the states of {@link Exposure}, and sums the seconds in that state times a factor.
  *
  * @param productSums times the seconds in a second state
  * @param readingSums times the reading

@@ -42,6 +42,9 @@ public record InputShape(
                                 device.eventDayValues, device.positions.measuredCount(), calendar.positionCount)
                         != MISSING,
                 participant.excludedIntervals(),
-                participant.resolveIntervalShares());
+                // A market settles no overrun.
+                participant.resolveIntervalShares().stream()
+                        .filter(share -> share.start() < windowCount || !share.settlesOverrun(windowCount))
+                        .toList());
     }
 }

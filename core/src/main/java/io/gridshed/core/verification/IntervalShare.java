@@ -11,6 +11,9 @@ import java.util.List;
  * @param precedence a reading of several intervals is divided by the weights of those with the highest precedence
  */
 public record IntervalShare(int start, int end, long ownWeight, long totalWeight, int precedence) {
+    /** That of a curtailment period in a window, or in its overrun. */
+    public static final int CURTAILED_WINDOW_PRECEDENCE = 7;
+
     private static final int EXCLUSION_PRECEDENCE = 8;
     private static final int SIGNED_PRECEDENCE = 9;
 
@@ -38,13 +41,18 @@ public record IntervalShare(int start, int end, long ownWeight, long totalWeight
         return precedence == SIGNED_PRECEDENCE;
     }
 
+    /** Returns whether this share settles an interval after a window of {@code windowCount} intervals. */
+    public boolean settlesOverrun(int windowCount) {
+        return end > windowCount && ownWeight > 0 && precedence == CURTAILED_WINDOW_PRECEDENCE;
+    }
+
     /** Returns whether the weights are those of the device's curtailment periods. */
     boolean followsPeriods() {
         return precedence < EXCLUSION_PRECEDENCE;
     }
 
     /** Returns the share of one reading from {@code start} to {@code end}. It is one if none of {@code shares} overlaps the reading. */
-    static IntervalShare combineShares(List<IntervalShare> shares, int start, int end) {
+    public static IntervalShare combineShares(List<IntervalShare> shares, int start, int end) {
         long ownWeight = 1;
         long totalWeight = 1;
         int precedence = -1;

@@ -93,8 +93,14 @@ final class PageVerifier {
             device.credit.removeIncomparableRows(baseline, device.eventDayValues);
         }
         Positions periods = device.credit.getPositions();
-        if (periods.countWindowIntervals() > positions.countWindowIntervals()) {
+        int overrunStart = device.credit.getOverrunStart();
+        if (overrunStart - periods.windowStart() > positions.countWindowIntervals()) {
             device.flags.add(ResultFlag.EXTENDED_WINDOW);
+        }
+        Difference overrun = computeShed(credited, overrunStart, periods.windowEnd(), ditherWh);
+        if (overrun.intervalCount() > 0) {
+            device.flags.add(ResultFlag.OVERRUN);
+            treatedSums.addOverrunShed(overrun.roundedWh());
         }
         double handoverWh = (double) device.credit.sumHandoverMilliwattHours() / 1000;
         Difference adjusted = computeShed(baseline, periods.windowStart(), periods.windowEnd(), ditherWh + handoverWh);
@@ -105,7 +111,7 @@ final class PageVerifier {
         long meteredWh = 0;
         double grossDischargeWh = 0;
         int missingCount = ownedCount;
-        for (int position = periods.windowStart(); position < periods.windowEnd(); position++) {
+        for (int position = periods.windowStart(); position < overrunStart; position++) {
             long readingWh = device.eventDayValues[position];
             if (readingWh != MISSING
                     && device.credit.usesReading(position)
@@ -134,7 +140,11 @@ final class PageVerifier {
         var ramps = new RampShed(
                 computeShed(credited, periods.rampInStart(), periods.windowStart(), ditherWh)
                         .roundedWh(),
-                computeShed(credited, periods.windowEnd(), periods.reboundStart(), ditherWh)
+                computeShed(
+                                credited,
+                                periods.windowEnd(),
+                                periods.reboundStart(),
+                                ditherWh + device.credit.sumRampOutHandoverWh())
                         .roundedWh());
         device.readings.forEachInput(hasher);
         addReadingFlags(hasher.getCombinedFlags(), device.flags);
@@ -214,7 +224,9 @@ final class PageVerifier {
                         device.eventDayValues,
                         device.credit,
                         shed,
-                        position -> key != null && controlGroup.hasVariance(position));
+                        position -> key != null
+                                && position < device.credit.getOverrunStart()
+                                && controlGroup.hasVariance(position));
                 statistics.addNoMarginShed(participant.resolveUnit(), noMarginWh);
             }
         }
@@ -222,6 +234,7 @@ final class PageVerifier {
             if (participant.treated()) {
                 statistics.getStratum(key).addTreated(shed, noMarginWh);
             } else {
+                treatedSums.addControl(baseline, device.eventDayValues);
                 controlGroup.addResiduals(baseline, participant.resolveUnit(), key, statistics);
             }
         }

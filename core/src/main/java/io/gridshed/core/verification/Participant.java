@@ -187,6 +187,15 @@ public record Participant(
                 : IntervalShare.combineShares(resolveIntervalShares(), start, end);
     }
 
+    /** Returns the offset at which the settled intervals end: {@code windowCount}, or the end of an overrun. */
+    public int findSettledEnd(int windowCount) {
+        int endOffset = windowCount;
+        for (IntervalShare share : resolveIntervalShares()) {
+            endOffset = share.settlesOverrun(endOffset) ? share.end() : endOffset;
+        }
+        return endOffset;
+    }
+
     boolean hasBatteryType() {
         return deviceType.equals(BATTERY_TYPE);
     }

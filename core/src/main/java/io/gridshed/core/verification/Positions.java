@@ -34,6 +34,13 @@ record Positions(int rampInStart, int windowStart, int windowEnd, int reboundSta
                 measuredCount);
     }
 
+    /** Moves the window's end to {@code position}, at the expense of the ramp-out and the rebound period. */
+    Positions extendWindow(int position) {
+        return position <= windowEnd
+                ? this
+                : new Positions(rampInStart, windowStart, position, Math.max(position, reboundStart), measuredCount);
+    }
+
     int countWindowIntervals() {
         return windowEnd - windowStart;
     }

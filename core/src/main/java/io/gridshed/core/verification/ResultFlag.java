@@ -41,7 +41,9 @@ public enum ResultFlag {
     /** The home's devices report more energy in the window than its revenue meter does. */
     CONTRADICTED_DEVICE_METERS,
     /** Several regions had devices of the home, so its revenue meter is treated as missing. Payments use its device meters. */
-    SEVERAL_REGIONS;
+    SEVERAL_REGIONS,
+    /** The device had not confirmed its release at the window's end, and is verified until it did or its lease ended. */
+    OVERRUN;
 
     private final String externalName = EnumNames.formatConstant(this);
 

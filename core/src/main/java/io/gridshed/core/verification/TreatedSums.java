@@ -5,7 +5,7 @@ import static io.gridshed.core.verification.PageReadings.MISSING;
 import java.io.Serializable;
 import java.util.function.IntPredicate;
 
-/** Unrounded sums over the credited intervals of the treated devices. Not thread-safe. */
+/** Unrounded sums over the credited intervals of the treated devices, and the residuals of their controls. Not thread-safe. */
 public final class TreatedSums implements Serializable {
     private final Positions positions;
     private final double[] baselineWh;
@@ -18,6 +18,11 @@ public final class TreatedSums implements Serializable {
     private double noMarginShedWh;
 
     private double sharedRowShedWh;
+    private long overrunShedWh;
+    private double extensionBaselineWh;
+    private double extensionShedWh;
+    private double squaredControlResidualSum;
+    private long controlIntervalCount;
 
     public TreatedSums(VerificationParameters parameters) {
         positions = Positions.computePositions(parameters);
@@ -28,6 +33,20 @@ public final class TreatedSums implements Serializable {
 
     void addExpectedIntervals(int count) {
         expectedIntervalCount += count;
+    }
+
+    void addControl(Baseline baseline, long[] readings) {
+        for (int position = positions.windowStart(); position < positions.windowEnd(); position++) {
+            if (readings[position] != MISSING && baseline.isDefined(position)) {
+                double residualWh = (double) readings[position] - baseline.computeEnergy(position);
+                squaredControlResidualSum += residualWh * residualWh;
+                controlIntervalCount++;
+            }
+        }
+    }
+
+    void addOverrunShed(long shedWh) {
+        overrunShedWh += shedWh;
     }
 
     /**
@@ -65,7 +84,7 @@ public final class TreatedSums implements Serializable {
                 }
             }
         }
-        for (int offset = 0; offset < positions.countWindowIntervals(); offset++) {
+        for (int offset = 0; offset < credit.getHandoverMilliwattHours().length; offset++) {
             baselineWh[positions.windowStart() + offset] += (double) credit.getHandoverMilliwattHours()[offset] / 1000;
         }
         credit.getLongRows().forEach(row -> addLongRow(baseline, readings, credit.getShare(row.start()), row));
@@ -84,7 +103,9 @@ public final class TreatedSums implements Serializable {
             return;
         }
         double rowShedWh = 0;
+        double rowBaselineWh = 0;
         for (int position = row.start(); position < row.end(); position++) {
+            rowBaselineWh += share * Math.abs(baseline.computeEnergy(position));
             double shedWh = share * (baseline.computeEnergy(position) - (double) readings[position]);
             baselineWh[position] -= shedWh;
             rowShedWh += shedWh;
@@ -94,6 +115,12 @@ public final class TreatedSums implements Serializable {
             baselineWh[position] += rowShedWh / windowCount;
         }
         sharedRowShedWh += (1 - share) * rowShedWh;
+        // A rebound returns at most what the window and its ramps have shed.
+        double extensionFraction = (double)
+                        Math.min(row.countIntervals() - windowCount, positions.reboundStart() - positions.rampInStart())
+                / row.countIntervals();
+        extensionBaselineWh += extensionFraction * rowBaselineWh;
+        extensionShedWh += extensionFraction * rowShedWh;
     }
 
     /** Adds {@code other}. Floating-point sums depend on their order, so add pages in ascending order. */
@@ -109,6 +136,11 @@ public final class TreatedSums implements Serializable {
         noMarginDeviceCount += other.noMarginDeviceCount;
         noMarginShedWh += other.noMarginShedWh;
         sharedRowShedWh += other.sharedRowShedWh;
+        overrunShedWh += other.overrunShedWh;
+        extensionBaselineWh += other.extensionBaselineWh;
+        extensionShedWh += other.extensionShedWh;
+        squaredControlResidualSum += other.squaredControlResidualSum;
+        controlIntervalCount += other.controlIntervalCount;
     }
 
     /** @param position counts intervals from the start of the ramp-in */
@@ -127,6 +159,20 @@ public final class TreatedSums implements Serializable {
     /** Returns the shed of the window's long rows, each multiplied by the other events' share of it. */
     public double getSharedRowShedWh() {
         return sharedRowShedWh;
+    }
+
+    /** Returns how much shed or rebound the long rows can have outside the window: their baseline there, plus their mean shed. */
+    public double computeExtensionBoundWh() {
+        return extensionBaselineWh + Math.abs(extensionShedWh);
+    }
+
+    /** Returns the mean square of a control's residual in one interval of the window. */
+    public double computeControlMeanSquare() {
+        return squaredControlResidualSum / (double) Math.max(1, controlIntervalCount);
+    }
+
+    public long getOverrunShedWh() {
+        return overrunShedWh;
     }
 
     /** Returns the intervals of the window that belong to this event, summed over the treated devices. */

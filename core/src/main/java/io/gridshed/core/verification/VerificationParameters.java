@@ -41,7 +41,7 @@ public record VerificationParameters(
         @Nullable MeterSource source)
         implements Serializable {
     /** The method version of every new result. */
-    public static final int METHOD_VERSION = 4;
+    public static final int METHOD_VERSION = 5;
 
     public static final int MAX_LOOK_BACK_DAYS = 45;
     public static final int DEFAULT_MINIMUM_CONTROL_COUNT = 150;
@@ -152,6 +152,12 @@ public record VerificationParameters(
     /** Returns the number of intervals in the event window. */
     public int countWindowIntervals() {
         return computeIntervalOffset(windowEnd);
+    }
+
+    /** Returns the number of intervals from the window's start that get a handover adjustment. */
+    public int countAdjustedIntervals() {
+        return countWindowIntervals()
+                + (resolveMethodVersion() < 5 ? 0 : resolveEventFacts().rampOutIntervalCount());
     }
 
     /** Returns the number of local dates that the window touches, at least 1. */

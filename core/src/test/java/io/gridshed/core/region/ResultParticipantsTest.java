@@ -176,6 +176,17 @@ class ResultParticipantsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A result has one window of at most 31 days", withExceptions = AssertionError.class)
+    void creditsTheShedBeforeAPauseOfMoreThanAMonth() {
+        int startMinute = 40 * 24 * 60;
+        startEvent(createTimedSpec("A", 0, 10));
+        advanceTo(toMillis(2));
+        region.deliverEvent(createTimedSpec("A", startMinute, startMinute + 2).setRevision(2));
+
+        assertThat(listCreditedMinutes("A")).contains(0, 1);
+    }
+
+    @Test
     void omitsAnExemptionFromTheCommandsOfAResultRow() {
         startEvent(createTimedSpec("A", 0, 10));
         advanceTo(toMillis(4));
@@ -610,19 +621,6 @@ class ResultParticipantsTest {
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4);
         assertRestatementsCredit(0, 1, 2, 3, 4, 5, 6, 7);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The window ends at the cancel, also for a device that never received it",
-            withExceptions = AssertionError.class)
-    void creditsAnOfflineDeviceThatStaysCurtailedAfterACancel() {
-        startEvent(createTimedSpec("A", 0, 6));
-        advanceTo(toMillis(3));
-        isOnline = false;
-        region.deliverEvent(createTimedSpec("A", 0, 6).setRevision(2).setIsCancelled(true));
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5);
     }
 
     /** Restates event A twice, after a version of method 3 that credits minutes 0 to 7. */

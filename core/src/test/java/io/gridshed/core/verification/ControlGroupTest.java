@@ -57,6 +57,21 @@ class ControlGroupTest {
         assertThat(friday.computeRow(CONTROL_GROUP).shedWh()).isZero();
     }
 
+    @Test
+    void widensTheIntervalForMissingControlsByTheirNoiseAndNotByTheShed() {
+        for (int index = 0; index < 50; index++) {
+            int noiseWh = index % 2 == 0 ? 1 : -1;
+            friday.addTreated(createLoad(1000, 400));
+            friday.addControl(
+                    index % 5 == 0 ? (daysAgo, _) -> daysAgo > 0 ? 1000 : null : createLoad(1000, 1000 + noiseWh));
+        }
+
+        ResultTotals totals = friday.computeTotals(CONTROL_GROUP);
+
+        assertThat(totals.shedWh()).isEqualTo(50 * 3 * 600);
+        assertThat(totals.computeMarginWh()).isPositive().isLessThan(totals.shedWh() / 100);
+    }
+
     /** The residuals are -300 and 300 Wh, so the variance is 180,000 times (1/2 + 1). */
     @Test
     void widensTheIntervalOfTwoControlsByStudentsT() {
@@ -86,7 +101,7 @@ class ControlGroupTest {
         assertThat(rows.get(3).shedWh()).isEqualTo(3 * (2000 + 200 - 400));
         assertThat(rows.get(4).flags()).containsExactly(ResultFlag.FALLBACK);
         assertThat(friday.computeTotals(CONTROL_GROUP).coverage())
-                .isEqualTo(new Coverage(9, 9, 0, 0, 5400 + 1500, 2, null));
+                .isEqualTo(new Coverage(9, 9, 0, 0, 5400 + 1500, 2, null, null));
     }
 
     @Test

@@ -69,6 +69,16 @@ record StoredReadings(
         return source.readBlock(createQuery(firstDeviceIndex, endDeviceIndex, selectedDevices, range));
     }
 
+    /** Returns the devices' readings with their applied indexes. */
+    ReadingBlock loadStatuses(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
+        return deviceSource.readBlock(createQuery(
+                        firstDeviceIndex,
+                        endDeviceIndex,
+                        /* selectedDevices= */ null,
+                        convertRange(parameters, intervals))
+                .withAppliedIndexes());
+    }
+
     /**
      * Restricts the parameters to the readings that retention has kept.
      *

@@ -132,7 +132,8 @@ final class VersionCalculator implements AutoCloseable {
                                 cut.event, cut.otherEvents, registry, parameters, credited, readPublishedPage)),
                         readings,
                         registry)
-                : new EventParticipants(cut.event, cut.otherEvents, registry, parameters, credited);
+                : new EventParticipants(
+                        cut.event, cut.otherEvents, registry, parameters, credited, readings::loadStatuses);
         return new PageSharing.Inputs(
                 cut,
                 participants,

@@ -235,16 +235,17 @@ class MovedPaymentsTest {
         return payments;
     }
 
-    /** Adds the event's share of each reading that overlaps its window to each interval of that reading. */
+    /** Adds the event's share of each reading that overlaps its window or overrun to each interval of that reading. */
     private static void addShares(
             Verifier.Explanation explanation, EventWindow window, Map<DeviceInterval, Double> shareSums) {
         Participant participant = explanation.row().participant();
         DeviceReadings readings = explanation.readings();
+        int settledEnd = participant.findSettledEnd((int) ((window.endMillis() - window.startMillis()) / 60_000));
         for (int index = 0; index < readings.flags().length; index++) {
             int start = readings.intervalOffsets()[index];
             int end = start + ReadingFlags.getIntervalCount(readings.flags()[index]);
             double share = participant.computeShare(start, end).computeFraction();
-            if (share > 0 && Math.max(start, 0) < Math.min(end, (window.endMillis() - window.startMillis()) / 60_000)) {
+            if (share > 0 && Math.max(start, 0) < Math.min(end, settledEnd)) {
                 IntStream.range(start, end)
                         .forEach(offset -> shareSums.merge(
                                 new DeviceInterval(participant.deviceId(), window.startMillis() + offset * 60_000L),

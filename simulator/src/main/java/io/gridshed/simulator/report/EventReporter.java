@@ -105,10 +105,16 @@ final class EventReporter {
         List<PremisesResultRecord> premises = premisesResults.stream()
                 .filter(result -> result.eventId().equals(eventId))
                 .toList();
+        List<ResultRecord> newestResults = listNewestResults(eventResults);
         return new Report.Event(
                 eventId,
                 trueWattHours / 1000,
-                findVerifiedKilowattHours(eventResults),
+                newestResults.isEmpty()
+                        ? null
+                        : Double.valueOf(newestResults.stream()
+                                .mapToDouble(EventReporter::computeWindowKilowattHours)
+                                .sum()),
+                computeCoveragePercent(newestResults),
                 premises.isEmpty()
                         ? null
                         : premises.stream()
@@ -203,16 +209,36 @@ final class EventReporter {
         return Math.round((double) (micros - run.startMicros()) / MICROS_PER_SECOND);
     }
 
-    /** Returns the total of the center's newest version, or else the sum of each region's newest. */
-    private static @Nullable Double findVerifiedKilowattHours(List<ResultRecord> results) {
-        Map<@Nullable String, Double> newestByRegion = new HashMap<>();
+    /** Returns the center's newest version, or else each region's newest. */
+    private static List<ResultRecord> listNewestResults(List<ResultRecord> results) {
+        Map<@Nullable String, ResultRecord> newestByRegion = new HashMap<>();
         results.stream()
                 .sorted(Comparator.comparingInt(ResultRecord::version))
-                .forEach(result -> newestByRegion.put(result.region(), result.verifiedShedKilowattHours()));
-        if (newestByRegion.isEmpty() || newestByRegion.containsKey(null)) {
-            return newestByRegion.get(null);
-        }
-        return newestByRegion.values().stream().mapToDouble(value -> value).sum();
+                .forEach(result -> newestByRegion.put(result.region(), result));
+        ResultRecord atCenter = newestByRegion.get(null);
+        return atCenter == null ? List.copyOf(newestByRegion.values()) : List.of(atCenter);
+    }
+
+    /** Rounds down to a tenth, and returns null for complete results. */
+    private static @Nullable Double computeCoveragePercent(List<ResultRecord> results) {
+        long expectedCount = sumCoverage(results, "expected_interval_count");
+        long measuredCount = sumCoverage(results, "measured_interval_count");
+        return measuredCount < expectedCount
+                ? Double.valueOf((double) Math.floorDiv(1000 * measuredCount, expectedCount) / 10)
+                : null;
+    }
+
+    private static long sumCoverage(List<ResultRecord> results, String field) {
+        return results.stream()
+                .mapToLong(result -> result.manifest()
+                        .at("/manifest/totals/coverage/" + field)
+                        .asLong())
+                .sum();
+    }
+
+    /** The truth covers the window, so the comparison omits what devices shed after it. */
+    private static double computeWindowKilowattHours(ResultRecord result) {
+        return result.verifiedShedKilowattHours() - (double) sumCoverage(List.of(result), "overrun_shed_wh") / 1000;
     }
 
     /** Returns the longest time from a request to the first read of each site's version. */

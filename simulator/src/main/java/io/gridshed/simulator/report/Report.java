@@ -6,6 +6,7 @@ import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,7 @@ public record Report(
     /**
      * One accepted event.
      *
+     * @param verifiedCoveragePercent the share of the result's intervals that had a reading; null if all had
      * @param commandedCount the devices that a round added or that applied a curtailment
      * @param commandedWithoutResultRowCount null if no result was read
      * @param deviceCountByStartCount how many appliances started curtailment once, twice, and so on
@@ -116,6 +118,7 @@ public record Report(
             String eventId,
             @JsonProperty("true_shed_kwh") double trueShedKilowattHours,
             @JsonProperty("verified_shed_kwh") @Nullable Double verifiedShedKilowattHours,
+            @Nullable Double verifiedCoveragePercent,
 
             @JsonProperty("premises_true_shed_kwh") @Nullable
             Double premisesTrueShedKilowattHours,
@@ -134,7 +137,15 @@ public record Report(
             @JsonProperty("max_rebound_mw") double maxReboundMegawatts,
             @JsonProperty("max_ramp_mw_per_minute") double maxRampMegawattsPerMinute,
 
-            List<Minute> minutes) {}
+            List<Minute> minutes) {
+        /** Returns a clause for a result that lacks readings, and so cannot equal the truth. */
+        public String describeCoverage() {
+            return verifiedCoveragePercent == null
+                    ? ""
+                    : String.format(
+                            Locale.ROOT, ", with readings for only %.1f%% of the intervals", verifiedCoveragePercent);
+        }
+    }
 
     /** Means over one minute of the timeline that lies wholly between the event's start and its end or cancel. */
     @JsonInclude(JsonInclude.Include.ALWAYS)

@@ -75,9 +75,10 @@ public final class ReportText {
         Double verified = event.verifiedShedKilowattHours();
         if (verified != null) {
             addLine(
-                    "result %s: error %+.2f%%, published after %.1f s",
+                    "result %s: error %+.2f%%%s, published after %.1f s",
                     event.eventId(),
                     100 * (verified / event.trueShedKilowattHours() - 1),
+                    event.describeCoverage(),
                     toNumber(event.resultsLatencySeconds()));
         }
         Double premisesVerified = event.premisesVerifiedShedKilowattHours();

@@ -134,7 +134,7 @@ final class ResultRecorder {
                                     manifest.region(),
                                     manifest.parameters().windowStart().getEpochSecond(),
                                     manifest.parameters().windowEnd().getEpochSecond(),
-                                    manifest.totals().shedWh()));
+                                    manifest.totals().computeWindowShedWh()));
                 }
             } catch (ProblemException e) {
                 log.printProgress("The premises result of " + eventId + " failed: " + e.getMessage());

@@ -1,10 +1,13 @@
 package io.gridshed.simulator.dispatch;
 
 import com.google.common.math.Stats;
+import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,13 +21,17 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Compares verified totals with the truth over many seeds, for events that the real planner runs in simulated time. */
 record EventAccuracyStudy(
-        Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds, MeterSource source) {
+        Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds, SettlementMethod method) {
     private static final int RUN_SECONDS = 1500;
     private static final int FEEDER_EXTRA_WATTS = 600;
     private static final int MISSING_PERCENT = 5;
 
     EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds) {
         this(timeline, fleet, deviceCount, intervalSeconds, MeterSource.DEVICES);
+    }
+
+    EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds, MeterSource source) {
+        this(timeline, fleet, deviceCount, intervalSeconds, new SettlementMethod(source, BaselineMethod.CONTROL_GROUP));
     }
 
     /** Every request falls inside an interval of 60 s or 300 s. */
@@ -58,6 +65,12 @@ record EventAccuracyStudy(
         MISSING_PEAKS,
         /** The devices with the highest readings lose them, in both arms. */
         MISSING_PEAKS_IN_BOTH_ARMS,
+        /** Every fifth device loses its readings, in both arms. */
+        MISSING_AT_RANDOM,
+        /** All devices have hourly rows, of which the event of {@link #SINGLE} covers a third. */
+        HOURLY_ROWS,
+        /** The same for every second device. */
+        MIXED_ROWS,
         /** Half of the devices come online during an event that needs them. */
         LATE_DEVICES,
         /** The target of {@link #SINGLE} for an hour. */
@@ -84,7 +97,7 @@ record EventAccuracyStudy(
         }
     }
 
-    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds, seed count and, optionally, the first seed and a source. With a source, the devices share homes. */
+    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds, seed count and, optionally, the first seed, a source and a method. With a source, the devices share homes. */
     public static void main(String[] arguments) {
         LoopFleet fleet = switch (arguments[1]) {
             case "steady" -> LoopFleet.STEADY;
@@ -96,9 +109,13 @@ record EventAccuracyStudy(
                 arguments.length > 6 ? fleet.withHomes() : fleet,
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]),
-                arguments.length > 6
-                        ? MeterSource.valueOf(arguments[6].toUpperCase(Locale.ROOT))
-                        : MeterSource.DEVICES);
+                new SettlementMethod(
+                        arguments.length > 6
+                                ? MeterSource.valueOf(arguments[6].toUpperCase(Locale.ROOT))
+                                : MeterSource.DEVICES,
+                        arguments.length > 7
+                                ? BaselineMethod.valueOf(arguments[7].toUpperCase(Locale.ROOT))
+                                : BaselineMethod.CONTROL_GROUP));
         List<Outcome> outcomes = study.runTrials(
                 arguments.length > 5 ? Long.parseLong(arguments[5]) : 1, Integer.parseInt(arguments[4]));
         for (int index = 0; index < outcomes.size(); index++) {
@@ -154,7 +171,7 @@ record EventAccuracyStudy(
         var verified = new VerifiedLoop(fleet, deviceCount, seed);
         runTimeline(verified.loop, verified.region);
         verified.loop.runUntil(Math.ceilDiv(RUN_SECONDS, intervalSeconds) * intervalSeconds);
-        return verified.verifyEvents(intervalSeconds, source, readings -> distortReadings(readings, verified.region));
+        return verified.verifyEvents(intervalSeconds, method, readings -> distortReadings(readings, verified.region));
     }
 
     /** Changes the readings in a way that leaves the true shed as it is. */
@@ -184,14 +201,39 @@ record EventAccuracyStudy(
                         .filter(device -> !missing.contains(device))
                         .toList();
             }
+            case MISSING_AT_RANDOM ->
+                devices.stream().filter(device -> device.deviceIndex() % 5 > 0).toList();
+            case HOURLY_ROWS, MIXED_ROWS ->
+                devices.stream()
+                        .map(device -> timeline == Timeline.HOURLY_ROWS || device.deviceIndex() % 2 == 0
+                                ? sumHours(device)
+                                : device)
+                        .toList();
             default -> devices;
         };
     }
 
+    private DeviceReadings sumHours(DeviceReadings device) {
+        int intervalCount = 3600 / intervalSeconds;
+        var rows = new DeviceReadings.Builder();
+        for (int start = 0; start + intervalCount <= device.energyWh().length; start += intervalCount) {
+            rows.acceptReading(
+                    device.intervalOffsets()[start],
+                    Arrays.stream(device.energyWh(), start, start + intervalCount)
+                            .sum(),
+                    ReadingFlags.addIntervalCount(ReadingFlags.PRESENT, intervalCount));
+        }
+        return rows.buildReadings(device.deviceIndex());
+    }
+
     private void runTimeline(ClosedLoop loop, LoopRegion region) {
         switch (timeline) {
-            case SINGLE, MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS ->
+            case SINGLE, MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS, MISSING_AT_RANDOM ->
                 loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
+            case HOURLY_ROWS, MIXED_ROWS -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
+                loop.runUntil(3600);
+            }
             case OVERLAPPING, DISPLACING -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
                 loop.submitEvent(

@@ -14,13 +14,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class EventAccuracyTest {
     /**
-     * Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. In {@code
-     * AFTER_RESTORE}, the second window takes the first event's ramp-out, which the truth does not model.
+     * Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it.
      */
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
+            names = {
+                "FEEDER_BESIDE",
+                "MISSING_PEAKS",
+                "MISSING_PEAKS_IN_BOTH_ARMS",
+                "MISSING_AT_RANDOM",
+                "HOURLY_ROWS",
+                "MIXED_ROWS"
+            })
     void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
 
         var outcomes = new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300).runTrials(2);
@@ -34,9 +40,7 @@ class EventAccuracyTest {
                 assertThat((double) totals.shedWh()).isCloseTo(trial.trueShedWh(), withinPercentage(5));
                 assertThat(totals.coverage().lacksIntervals()).isFalse();
                 assertThat((double) totals.ramps().rampInShedWh()).isCloseTo(trial.trueRampInWh(), rampTolerance);
-                if (timeline != Timeline.AFTER_RESTORE || outcomes.indexOf(outcome) > 0) {
-                    assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
-                }
+                assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
             }
         }
     }
@@ -67,6 +71,17 @@ class EventAccuracyTest {
         var study = new EventAccuracyStudy(Timeline.MISSING_PEAKS_IN_BOTH_ARMS, LoopFleet.PHYSICAL, 2000, 300);
 
         assertThat(study.runTrials(3).getFirst().countCovered()).isEqualTo(3);
+    }
+
+    /** The rows contain most of the rebound, so the total is far below the window's shed. */
+    @ParameterizedTest
+    @EnumSource(names = {"HOURLY_ROWS", "MIXED_ROWS"})
+    void coversTheTruthIfLongRowsExtendBeyondTheWindow(Timeline timeline) {
+        assertThat(new EventAccuracyStudy(timeline, LoopFleet.PHYSICAL, 1500, 300)
+                        .runTrials(2)
+                        .getFirst()
+                        .countCovered())
+                .isEqualTo(2);
     }
 
     /** Shares by time alone leave the second event 6% low. */

@@ -17,6 +17,7 @@ import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
@@ -88,12 +89,19 @@ final class VerifiedLoop {
         });
     }
 
-    /** Returns a comparison for each event, in the order of their identifiers. */
     List<Comparison> verifyEvents(
             int intervalSeconds, MeterSource source, UnaryOperator<List<DeviceReadings>> distortReadings) {
+        return verifyEvents(
+                intervalSeconds, new SettlementMethod(source, BaselineMethod.CONTROL_GROUP), distortReadings);
+    }
+
+    /** Returns a comparison for each event, in the order of their identifiers. */
+    List<Comparison> verifyEvents(
+            int intervalSeconds, SettlementMethod method, UnaryOperator<List<DeviceReadings>> distortReadings) {
+        MeterSource source = method.source();
         var ledgers = new ShedLedgers();
         List<DeviceReadings> devices = distortReadings.apply(IntStream.range(0, timelines.size())
-                .mapToObj(index -> replayDevice(index, intervalSeconds, source, ledgers))
+                .mapToObj(index -> replayDevice(index, intervalSeconds, method, ledgers))
                 .toList());
         var readings =
                 new InMemoryReadings(source == MeterSource.PREMISES ? sumHomes(devices, intervalSeconds) : devices);
@@ -101,7 +109,7 @@ final class VerifiedLoop {
                 .map(RegionEvent::getEventId)
                 .sorted()
                 .map(eventId ->
-                        verifyEvent(region.getEvent(eventId), intervalSeconds, source, readings, ledgers.toRecords()))
+                        verifyEvent(region.getEvent(eventId), intervalSeconds, method, readings, ledgers.toRecords()))
                 .toList();
     }
 
@@ -145,8 +153,10 @@ final class VerifiedLoop {
         }
     }
 
-    /** Returns readings whose offsets count from the origin. They start an hour before it. */
-    private DeviceReadings replayDevice(int deviceIndex, int intervalSeconds, MeterSource source, ShedLedgers ledgers) {
+    /** Returns readings whose offsets count from the origin. They start an hour before it, after any baseline days. */
+    private DeviceReadings replayDevice(
+            int deviceIndex, int intervalSeconds, SettlementMethod method, ShedLedgers ledgers) {
+        MeterSource source = method.source();
         DeviceType type = region.state.getRegistry().getDeviceType(deviceIndex);
         Appliance appliance = model.createAppliance(deviceIndex, type, region.name);
         var meter = new MeteredAppliance(appliance);
@@ -154,6 +164,11 @@ final class VerifiedLoop {
                 model.createRecord(deviceIndex, type, region.name).build());
         var readings = new DeviceReadings.Builder();
         long intervalMillis = intervalSeconds * 1000L;
+        addBaselineDays(
+                model.createAppliance(deviceIndex, type, region.name),
+                intervalSeconds,
+                countLookBackDays(method),
+                readings);
         int[] historyWh = new int[3600 / intervalSeconds];
         appliance.fillHistory(
                 originMillis - historyWh.length * intervalMillis, intervalSeconds, historyWh, historyWh.length);
@@ -188,22 +203,47 @@ final class VerifiedLoop {
         return readings.buildReadings(deviceIndex);
     }
 
+    /** Each day repeats the load that {@code uncurtailed} has during the run, so a day-matching baseline has no error of its own. */
+    private void addBaselineDays(
+            Appliance uncurtailed, int intervalSeconds, int dayCount, DeviceReadings.Builder readings) {
+        long intervalMillis = intervalSeconds * 1000L;
+        int[] counterWh =
+                new int[dayCount == 0 ? 0 : 1 + (int) ((loop.getNowMillis() - originMillis) / intervalMillis)];
+        for (int offset = 1; offset < counterWh.length; offset++) {
+            uncurtailed.advanceTo(originMillis + offset * intervalMillis);
+            counterWh[offset] = (int) Math.round(uncurtailed.getReportedWattHours());
+        }
+        for (int daysAgo = dayCount; daysAgo > 0; daysAgo--) {
+            for (int offset = 0; offset + 1 < counterWh.length; offset++) {
+                readings.acceptReading(
+                        offset - daysAgo * 86_400 / intervalSeconds,
+                        counterWh[offset + 1] - counterWh[offset],
+                        ReadingFlags.PRESENT);
+            }
+        }
+    }
+
+    private static int countLookBackDays(SettlementMethod method) {
+        return method.method() == BaselineMethod.CONTROL_GROUP ? 0 : 15;
+    }
+
     private Comparison verifyEvent(
             RegionEvent event,
             int intervalSeconds,
-            MeterSource source,
+            SettlementMethod method,
             InMemoryReadings readings,
             List<TruthRecord> truths) {
+        MeterSource source = method.source();
         EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
         VerificationParameters parameters = new VerificationParameters(
-                BaselineMethod.CONTROL_GROUP,
+                method.method(),
                 Instant.ofEpochMilli(window.startMillis()),
                 Instant.ofEpochMilli(window.endMillis()),
                 intervalSeconds,
                 ZoneOffset.UTC,
                 List.of(),
                 List.of(),
-                /* lookBackDays= */ 0,
+                countLookBackDays(method),
                 VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT,
                 VerificationParameters.METHOD_VERSION,
                 EventParticipants.describeEvent(event, intervalSeconds, loop.getNowMillis()),

@@ -192,6 +192,21 @@ class ReportBuilderTest {
     }
 
     @Test
+    void comparesTheWindowsShedAndNamesTheCoverageOfAnIncompleteResult() throws IOException {
+        addRequest("a", "submit_event", 40, "acknowledged", "");
+        var manifest = Mappers.YAML.readTree(
+                "manifest: {totals: {coverage: {expected_interval_count: 942, measured_interval_count: 818, overrun_shed_wh: 5000}}}");
+        history.appendRecord(
+                HistoryFile.RESULTS,
+                new ResultRecord(toMicros(300), toMicros(307), "E1", null, 1, "h", null, 175, manifest));
+
+        Report.Event event = buildReport().events().getFirst();
+
+        assertThat(event.verifiedShedKilowattHours()).isEqualTo(170);
+        assertThat(event.describeCoverage()).contains("86.8%");
+    }
+
+    @Test
     void extendsTheWindowOfARegionThatMissedTheCancel() throws IOException {
         addRequest("a", "submit_event", 40, "acknowledged", "");
         addRequest("b", "cancel_event", 100, "pending", "effective_regions: [north]");

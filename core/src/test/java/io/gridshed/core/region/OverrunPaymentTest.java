@@ -1,0 +1,168 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.InMemoryResult;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The pay of device 0 if it misses its release. It sheds 1 Wh per second while curtailed, and an interval is one minute. */
+class OverrunPaymentTest {
+    private final RegionFixture region = RegionFixture.createRegion(1, 4);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void paysAnOfflineDeviceThatStaysCurtailedAfterACancel(int rampSeconds) {
+        startEvent(createSpec("A", 0, 360));
+        confirmAndAdvance(180);
+        cancelEvent("A", rampSeconds);
+
+        InMemoryResult result = computeResult("A", 360);
+
+        ResultRow row = result.rows().getFirst();
+        assertThat(row.shedWh()).isEqualTo(360);
+        assertThat(row.ramps().rampOutShedWh()).isZero();
+        assertThat(row.reboundWh()).isZero();
+        assertThat(result.summary().computeTotals().computeWindowShedWh()).isEqualTo(180);
+    }
+
+    @Test
+    void paysAnOfflineDeviceThatMissesAnEarlierEnd() {
+        startEvent(createSpec("A", 0, 360));
+        confirmAndAdvance(60);
+        region.deliverEvent(createSpec("A", 0, 120).setRevision(2));
+
+        assertThat(computeShedWh("A", 360)).isEqualTo(360);
+    }
+
+    @Test
+    void paysUntilTheDeviceConfirmsItsRelease() {
+        startEvent(createSpec("A", 0, 1800));
+        confirmAndAdvance(180);
+        cancelEvent("A", 0);
+        region.advanceTo(toMillis(280));
+        confirmAndAdvance(281);
+
+        // The readings after second 300 show shed of another cause.
+        assertThat(computeShedWh("A", 600)).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void settlesOnlyTheWindowOfADeviceThatConfirmsInTime(int rampSeconds) {
+        startEvent(createSpec("A", 0, 1800));
+        confirmAndAdvance(179);
+        cancelEvent("A", rampSeconds);
+        region.advanceTo(toMillis(185));
+        confirmAndAdvance(186);
+
+        assertThat(computeShedWh("A", 600)).isEqualTo(180);
+    }
+
+    @Test
+    void settlesNoRestoreWindow() {
+        startEvent(createSpec("A", 0, 120).setRestoreWindowMillis(600_000));
+        confirmAndAdvance(120);
+        region.advanceTo(toMillis(720));
+
+        assertThat(computeShedWh("A", 600)).isEqualTo(120);
+    }
+
+    @Test
+    void paysNothingForAnEventThatIsCancelledBeforeItsStart() {
+        startEvent(createSpec("A", 120, 360));
+        confirmAndAdvance(60);
+        cancelEvent("A", 0);
+
+        assertThat(computeShedWh("A", 360)).isZero();
+    }
+
+    /** The device confirms the emergency, and then goes offline until its lease ends. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void givesTheOverrunOfAnEmergencyToTheDisplacedEventWhileThatLasts(int rampSeconds) {
+        startEvent(createSpec("PEAK", 0, 240));
+        confirmAndAdvance(60);
+        startEvent(createSpec("EMERGENCY", 60, 360).setPriority(9));
+        confirmAndAdvance(120);
+        cancelEvent("EMERGENCY", rampSeconds);
+
+        assertThat(computeShedWh("PEAK", 360)).isEqualTo(60 + 120);
+        assertThat(computeShedWh("EMERGENCY", 360)).isEqualTo(60 + 120);
+    }
+
+    @Test
+    void paysOnceIfAnotherEventSelectsTheOfflineDevice() {
+        startEvent(createSpec("A", 0, 480));
+        confirmAndAdvance(120);
+        cancelEvent("A", 0);
+        region.advanceTo(toMillis(240));
+        startEvent(createSpec("B", 240, 360).setPriority(9));
+
+        assertThat(computeShedWh("A", 480)).isEqualTo(360);
+        assertThat(computeShedWh("B", 480)).isEqualTo(120);
+    }
+
+    private long computeShedWh(String eventId, int returnSeconds) {
+        return computeResult(eventId, returnSeconds).rows().stream()
+                .mapToLong(ResultRow::shedWh)
+                .sum();
+    }
+
+    /** The device draws nothing from the start of the first event to {@code returnSeconds}. */
+    private InMemoryResult computeResult(String eventId, int returnSeconds) {
+        region.advanceTo(Math.max(region.nowMillis, toMillis(6000)));
+        VerificationParameters parameters = region.createParameters(eventId, BaselineMethod.CONTROL_GROUP, 60);
+        var readings = new DeviceReadings.Builder();
+        int firstOffset = parameters.computeIntervalOffset(Instant.ofEpochMilli(START_MILLIS));
+        for (int minute = -60; minute < 60; minute++) {
+            int wattHours = minute >= 0 && 60 * minute < returnSeconds ? 0 : 60;
+            readings.acceptReading(firstOffset + minute, wattHours, ReadingFlags.PRESENT);
+        }
+        return InMemoryResult.computeResult(
+                parameters,
+                region.listParticipants(eventId, BaselineMethod.CONTROL_GROUP, 60),
+                new InMemoryReadings(List.of(readings.buildReadings(0))));
+    }
+
+    private void startEvent(EventSpec.Builder spec) {
+        region.deliverEvent(spec);
+        region.applyRound(region.planRound(spec.getEventId(), RoaringBitmap.bitmapOf(0), new RoaringBitmap())
+                .setNotBeforeMillis(spec.getStartMillis() > region.nowMillis ? spec.getStartMillis() : 0));
+    }
+
+    private void cancelEvent(String eventId, int rampSeconds) {
+        region.deliverEvent(region.getEvent(eventId).getSpec().toBuilder()
+                .setRevision(2)
+                .setIsCancelled(true)
+                .setCancelRampMillis(1000L * rampSeconds));
+    }
+
+    private void confirmAndAdvance(int timeSeconds) {
+        region.confirmStates(0);
+        region.advanceTo(toMillis(timeSeconds));
+    }
+
+    private static EventSpec.Builder createSpec(String eventId, int startSeconds, int endSeconds) {
+        return RegionFixture.createSpec(eventId, 1)
+                .setStartMillis(toMillis(startSeconds))
+                .setEndMillis(toMillis(endSeconds))
+                .setRestoreWindowMillis(0);
+    }
+
+    private static long toMillis(int seconds) {
+        return START_MILLIS + 1000L * seconds;
+    }
+}
