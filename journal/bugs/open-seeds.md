@@ -1,18 +1,23 @@
-# Open seeds of the deterministic simulation
+# Failed seeds of the deterministic simulation
 
 A seed replays only at its commit.
 
-## Open at 923000f0
+## Seeds at d28e4255
 
-Of 11,415 new seeds, 5 failed. None is traced, so each may be a fault of the product or of its model. The product's code is that of 3cc6815f.
+Of 11,415 new seeds, these 5 failed. All but the last pass at that commit with the changes below.
 
-| Seed | First violation |
-|---|---|
-| 7128074 | `Model of P4: site=north shows the cancelled event_id=event-3 with hard_end=2027-01-15T08:02:21.662Z` |
-| 7147780 | `Model of P7: Key[deviceId=south-device-8, startMillis=1800000120000] was curtailed throughout for Version[chain=Chain[eventId=event-2, site=south], number=1], but has share_sum=null` |
-| 7157989 | `No convergence: the operator has not finished: request-98` |
-| 7192835 | `No convergence: the operator has not finished: enrollment of north-device-8` |
-| 7202865 | `Model of P3: event_id=event-0 must not have end=2027-01-15T08:03:44.136Z` |
+| Seed | Cause | Change | Directed test |
+|---|---|---|---|
+| 7128074 | [The product](early-finish-shows-scheduled-hard-end.md) showed the scheduled hard end of an event that had finished early | It shows the finish | `EarlyFinishTest` |
+| 7147780 | The model was wrong. A version was published at 83 s, in a ramp-out that lasted until 323 s, and its region was then lost with its archive. That version stays the newest, so the reading from 120 s cannot enter it. One check knew that rule, and the next did not | The second check omits the readings after the window that a lost version lacks | `ResultModelTest` |
+| 7157989 | The simulated approver was wrong. A held event's end passed, so each approval was rightly refused. The request stays open for an hour, and 44 random answers included no rejection | The approver rejects a request whose approval has failed | `ApprovalTest.refusesAClosedRequestForGood` and `refusesARequestThatNobodyApprovesInTime` have both ways out |
+| 7192835 | Two causes. An exempt charger had left a rebuilt region, which must assume a lease for 15 minutes. [The product](exemption-acknowledged-before-equipment-release.md) kept an unrelated import `pending` for it. The exemption itself rightly stays `pending` that long, and the model allowed 10 minutes | An import awaits only its own devices. The model waits for that lease, only while an answer names unreleased equipment | `ConnectorEndToEndTest.keepsAnExemptionPendingUntilItsReleaseIsConfirmed`, `EquipmentReleasesTest.countsUnconfirmedEquipmentWhileALeaseOfALostCellMayRun` |
+| 7202865 | [The product](restored-center-accepts-refused-amend.md) restored an amend without its refusal | The refusal is copied too. That changes the seed's course | `RestoredRefusalTest` |
+
+## Seed 9300709 at 03d987f3
+
+The model was wrong. It compared an amend's total of 69 kW with the approval threshold of 40 kW. South had cancelled the event at its own API, so only north's 35 kW were commanded, which is what the [threshold bounds](../approval-bound.md).
+The model now omits a share that the other region has cancelled. `EventModelTest` has the case.
 
 ## Seeds from 7000000
 

@@ -39,6 +39,9 @@ final class ControlLogObserver {
             countRound(entry.getRound(), result);
         } else if (entry.hasPresence()) {
             presenceLogIndex = applied.index();
+        } else if (entry.getLocalAction().hasCancel()) {
+            result.getCancelledEventIdsList()
+                    .forEach(eventId -> context.model().events.addLocalCancel(region, eventId));
         } else if (entry.hasEventSpec()) {
             checkApproval(entry.getEventSpec());
             if (result.getRejection() == Rejection.REJECTION_NONE) {
@@ -49,7 +52,8 @@ final class ControlLogObserver {
 
     /** Every command of an event follows such an entry. */
     private void checkApproval(EventSpec spec) {
-        if (spec.getTotalTargetWatts() > context.parameters().getApprovalThresholdWatts()
+        if (context.model().events.getCommandedWatts(region, spec)
+                        > context.parameters().getApprovalThresholdWatts()
                 && !context.model().approvedEventIds.contains(spec.getEventId())) {
             observer.reportViolation("region=%s got event_id=%s above the threshold without an approval"
                     .formatted(region, spec.getEventId()));

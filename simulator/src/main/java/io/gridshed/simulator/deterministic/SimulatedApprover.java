@@ -15,6 +15,9 @@ final class SimulatedApprover {
     private final SimulatedOperator operator;
     private final Set<String> busyApprovalIds = new HashSet<>();
 
+    /** A request whose approval has failed, as after its end, stays open for an hour unless it is rejected. */
+    private final Set<String> staleApprovalIds = new HashSet<>();
+
     SimulatedApprover(SimulationContext context, SimulatedOperator operator) {
         this.context = context;
         this.operator = operator;
@@ -30,7 +33,8 @@ final class SimulatedApprover {
 
     private void sendAnswer(String approvalId, String eventId) {
         ApiCall approval = ApiCall.createCall("POST", "/v1/approvals/{approval_id}/approve");
-        boolean isGranted = context.random().drawBoolean(0.6);
+        boolean isStale = staleApprovalIds.contains(approvalId);
+        boolean isGranted = !isStale && context.random().drawBoolean(0.6);
         ApiCall call;
         if (isGranted) {
             context.model().approvedEventIds.add(eventId);
@@ -38,7 +42,7 @@ final class SimulatedApprover {
                     ? approval.withPrincipal("approver")
                     : approval.withJson(new Approval.Request("emergency", null));
         } else {
-            call = context.random().drawBoolean(0.7)
+            call = !isStale && context.random().drawBoolean(0.7)
                     ? approval
                     : ApiCall.createCall("POST", "/v1/approvals/{approval_id}/reject");
         }
@@ -49,6 +53,9 @@ final class SimulatedApprover {
                 response -> {
                     context.observer()
                             .countCaseIf(isGranted && response.isSuccessful(), Coverage.HELD_REQUEST_APPROVED);
+                    if (isGranted && !response.isSuccessful()) {
+                        staleApprovalIds.add(approvalId);
+                    }
                     busyApprovalIds.remove(approvalId);
                 });
     }

@@ -110,6 +110,7 @@ final class SimulatedOperator {
     private final List<String> openTasks = new ArrayList<>();
     private final Multiset<String> lossCounts = HashMultiset.create();
     private int requestCount;
+    private long unreleasedUntilMicros;
 
     SimulatedOperator(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
@@ -131,6 +132,11 @@ final class SimulatedOperator {
     /** Runs the next step of a procedure after a random delay. The run does not end before it. */
     void runLater(long maxDelayMicros, Runnable step) {
         scheduleStep("next step", maxDelayMicros, step);
+    }
+
+    /** Returns whether a request is being repeated because equipment has not confirmed its release. */
+    boolean hasUnreleasedEquipment() {
+        return context.getNowMicros() < unreleasedUntilMicros;
     }
 
     void retryLater(String description, Runnable step) {
@@ -193,6 +199,9 @@ final class SimulatedOperator {
                             + GENERATED_KEY
                                     .matcher(String.valueOf(answer.problem()))
                                     .replaceAll("..."));
+            if (answer.body().contains("has yet to confirm a release")) {
+                unreleasedUntilMicros = context.getNowMicros() + MAX_RETRY_DELAY_MICROS + ATTEMPT_TIMEOUT_MICROS;
+            }
             openTasks.remove(description);
             listener.accept(answer);
         }));

@@ -8,6 +8,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.AgentSettings;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     /** Longer than a device's longest reconnect backoff and keepalive interval together. */
     private static final long CONVERGENCE_TIMEOUT_MICROS = 600 * EventQueue.SECOND;
+
+    /** The longest lease, and a minute for the clocks' margin and the request's repetition. */
+    private static final long LOST_LEASE_MICROS = (ControlTiming.MAX_LEASE.toSeconds() + 60) * EventQueue.SECOND;
+
     /** Not a divisor of any round interval, so that some checks fall between two rounds. */
     private static final long CONVERGENCE_POLL_MICROS = 730 * EventQueue.MILLISECOND;
 
@@ -186,9 +191,17 @@ public final class Simulation {
         do {
             context.queue().runFor(CONVERGENCE_POLL_MICROS);
             unfinishedWork = findUnfinishedWork.get();
-        } while (unfinishedWork.isPresent() && context.getNowMicros() < deadlineMicros);
+        } while (unfinishedWork.isPresent() && (context.getNowMicros() < deadlineMicros || mayAwaitLostLease()));
         unfinishedWork.ifPresent(reason -> context.observer().reportViolation("No convergence: " + reason));
         return unfinishedWork.isEmpty();
+    }
+
+    /** An exemption of a charger stays pending while a lease of a lost cell may run, unless the charger confirms its release there. */
+    private boolean mayAwaitLostLease() {
+        long rebuildMicros = context.model().readings.findLastRebuildMicros();
+        return rebuildMicros > 0
+                && operator.hasUnreleasedEquipment()
+                && context.getNowMicros() < rebuildMicros + LOST_LEASE_MICROS;
     }
 
     private void checkHistory() {

@@ -13,6 +13,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,6 +33,7 @@ public final class EventModel {
     private final Map<RegionalEvent, NavigableMap<Long, RangeSet<Long>>> gapsByDeliveryMillis = new HashMap<>();
     private final ListMultimap<String, Schedule> schedulesByEventId = ArrayListMultimap.create();
     private final List<Cancel> cancels = new ArrayList<>();
+    private final Set<RegionalEvent> localCancels = new HashSet<>();
 
     private final Map<String, Register<Instant>> ends = new HashMap<>();
 
@@ -52,6 +54,19 @@ public final class EventModel {
 
     public void addCancel(Operation operation, String eventId) {
         cancels.add(new Cancel(operation, eventId));
+    }
+
+    /** Records that {@code region} has committed a cancel from its own API. */
+    public void addLocalCancel(String region, String eventId) {
+        localCancels.add(new RegionalEvent(region, eventId));
+    }
+
+    /** Returns the total target of {@code spec}, or only the share of {@code region} if the other of the two has cancelled its own. */
+    public long getCommandedWatts(String region, EventSpec spec) {
+        return localCancels.stream()
+                        .anyMatch(cancel -> cancel.eventId.equals(spec.getEventId()) && !cancel.region.equals(region))
+                ? spec.getTargetWatts()
+                : spec.getTotalTargetWatts();
     }
 
     /** Returns since when the event is cancelled in {@code region}, or {@link Operation#NEVER}. */

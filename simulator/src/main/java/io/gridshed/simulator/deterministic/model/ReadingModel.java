@@ -67,6 +67,13 @@ public final class ReadingModel {
         rebuildMicrosByRegion.put(region, nowMicros);
     }
 
+    /** Returns when the last replacement of a lost cell began to serve, or 0. */
+    public long findLastRebuildMicros() {
+        return rebuildMicrosByRegion.values().stream()
+                .filter(micros -> micros != Operation.NEVER)
+                .reduce(0L, Math::max);
+    }
+
     /** Records that a lost cell had stored a reading that a sync carried. */
     public void addLostReading(Key key) {
         lostKeys.add(key);

@@ -32,11 +32,12 @@ public final class ResultModel {
     /**
      * The intervals of the treated devices.
      *
-     * @param windowKeys those in the window and its ramps
+     * @param windowKeys those in the window, its ramps and an overrun
      * @param creditedShares the event's share of those of {@code windowKeys} that count for it
      * @param paidKeys those of {@code creditedShares} that are not in a ramp
      * @param commandedKeys those in the window in which the event commanded the device throughout
      * @param missingKeys those of {@code windowKeys} that are not excluded and have no reading
+     * @param laterKeys those of {@code missingKeys} that follow the window, and so can follow the version's publication
      * @param gaps those of the window that lie between two occurrences
      */
     private record Content(
@@ -45,6 +46,7 @@ public final class ResultModel {
             Set<ReadingModel.Key> paidKeys,
             Set<ReadingModel.Key> commandedKeys,
             Set<ReadingModel.Key> missingKeys,
+            Set<ReadingModel.Key> laterKeys,
             ResultGaps gaps) {}
 
     /** Exceeds the floating-point error of a sum of shares. */
@@ -121,6 +123,7 @@ public final class ResultModel {
                 new HashSet<>(),
                 new LinkedHashSet<>(),
                 new LinkedHashSet<>(),
+                new HashSet<>(),
                 new ResultGaps(events, manifest.region(), manifest.eventId()));
         contents.put(version, content);
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
@@ -130,8 +133,9 @@ public final class ResultModel {
         for (int rowIndex = 0; rowIndex < evidence.rows().size(); rowIndex++) {
             Participant device = evidence.rows().get(rowIndex).participant();
             DeviceReadings inputs = evidence.readings().get(rowIndex);
+            int settledEnd = device.findSettledEnd(Math.toIntExact(intervalCount));
             for (int offset = -ramps.rampInIntervalCount();
-                    offset < intervalCount + ramps.rampOutIntervalCount() && device.treated();
+                    offset < Math.max(settledEnd, intervalCount + ramps.rampOutIntervalCount()) && device.treated();
                     offset++) {
                 var key = new ReadingModel.Key(device.deviceId(), startMillis + offset * intervalMillis);
                 content.windowKeys().add(key);
@@ -157,7 +161,7 @@ public final class ResultModel {
                 if (inputIndex >= 0) {
                     content.creditedShares()
                             .put(key, device.computeShare(offset, offset + 1).computeFraction());
-                    if (offset >= 0 && offset < intervalCount) {
+                    if (offset >= 0 && offset < settledEnd) {
                         content.paidKeys().add(key);
                     }
                     int wattHours = inputs.energyWh()[inputIndex];
@@ -167,6 +171,9 @@ public final class ResultModel {
                             () -> version + " has the wrong energy_wh=" + wattHours + " for " + key);
                 } else {
                     content.missingKeys().add(key);
+                    if (offset >= intervalCount) {
+                        content.laterKeys().add(key);
+                    }
                     // A moved device's reading may be in an outbox. The settlement checks it.
                     ReadingModel.Upload upload = readings.getDurableUploads().get(key);
                     report.checkCase(
@@ -213,6 +220,8 @@ public final class ResultModel {
                                 .filter(upload -> version.chain().eventId().equals(upload.eventId()))
                                 .isPresent()
                         && !content.gaps().isGap(key.startMillis())
+                        && !(lostVersions.contains(version)
+                                && content.laterKeys().contains(key))
                         && !readings.mayPrecedeRebuild(key)) {
                     report.checkCase(
                             Promise.P7,

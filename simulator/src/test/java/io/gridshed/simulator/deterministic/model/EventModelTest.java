@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Range;
 import io.gridshed.core.region.proto.EventSpec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,5 +36,22 @@ class EventModelTest {
         assertThat(events.hasDeliveredGapStart(
                         "north", "E1", Range.openClosed(commandSeconds * 1000, intervalStartSeconds * 1000)))
                 .isEqualTo(isGapStartExpected);
+    }
+
+    @Test
+    void omitsFromTheCommandedTargetOnlyTheShareThatAnotherRegionHasCancelled() {
+        var events = new EventModel();
+        EventSpec spec = EventSpec.newBuilder()
+                .setEventId("E1")
+                .setTargetWatts(35)
+                .setTotalTargetWatts(70)
+                .build();
+        events.addLocalCancel("south", "E2");
+        assertThat(events.getCommandedWatts("north", spec)).isEqualTo(70);
+
+        events.addLocalCancel("south", "E1");
+
+        assertThat(events.getCommandedWatts("north", spec)).isEqualTo(35);
+        assertThat(events.getCommandedWatts("south", spec)).isEqualTo(70);
     }
 }
