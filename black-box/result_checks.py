@@ -28,7 +28,7 @@ def get_share(participant: Json, offset: int) -> Fraction:
 def find_settled_end(participant: Json, window_count: int) -> int:
     """Returns the offset at which the window or the row's overrun ends."""
     shares = participant.get("interval_shares", [])
-    return max([window_count, *(share["end"] for share in shares if share["own_weight"] > 0 and share["precedence"] == 7)])
+    return max([window_count, *(int(share["end"]) for share in shares if share["own_weight"] > 0 and share["precedence"] == 7)])
 
 
 def may_be_restricted_before_start(history: History, device_id: str, event_id: str) -> bool:
