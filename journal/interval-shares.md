@@ -41,6 +41,19 @@ The margin still assumes an error of 75% in `handover_seconds`, and is now up to
 Nor did the unsettled ramps [before method version 5](bugs/ramp-out-before-next-event.md): in `after_restore` with steady loads, the first event's ramp-out is -7.8% of its shed, against a true -11.0%. That timeline failed the test of ramps.
 `feeder_beside` was already at -1% before this change.
 
+## Day-matching methods
+
+We had assumed that a displacement leaves them 6% low. These biases are of `average_10` with 3,000 devices and baseline days that equal the uncurtailed load, so the baseline has no error of its own.
+
+| Timeline | Fleet | Seeds | First event | Second event |
+|---|---|---|---|---|
+| `short_displacing` | `steady` | 4 | +0.3% | -0.4% |
+| `short_displacing` | `physical` | 6 | 0.0% | -0.6% |
+| `back_to_back` | `steady` | 4 | +1.9% | -13.9% |
+
+The last truth counts the first event's suppressed rebound as shed, which no baseline from earlier days contains. An adjustment would make a result differ from its tariff's formula and from the market export, so there is none.
+These totals have no interval, and say so. A first attempt used the appliances' generated history, whose own error of about 30% hid the effect.
+
 ## Small fleets
 
 We had suspected the controller, which steers by the controls. That was wrong: it removes controls at random, so their mean is a martingale.

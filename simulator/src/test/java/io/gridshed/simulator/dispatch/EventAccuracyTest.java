@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.simulator.dispatch.EventAccuracyStudy.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventAccuracyTest {
     /**
@@ -92,6 +95,27 @@ class EventAccuracyTest {
                 .hasSize(2)
                 .allSatisfy(outcome ->
                         assertThat(outcome.computeRelativeErrors().mean()).isCloseTo(0, within(0.02)));
+    }
+
+    @Test
+    void dividesADisplacementWithinOnePercentUnderADayMatchingMethod() {
+        assertDayMatchingErrors(Timeline.SHORT_DISPLACING, 0.01);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A baseline from earlier days lacks the first event's rebound",
+            withExceptions = AssertionError.class)
+    void verifiesConsecutiveEventsWithinFivePercentUnderADayMatchingMethod() {
+        assertDayMatchingErrors(Timeline.BACK_TO_BACK, 0.05);
+    }
+
+    private static void assertDayMatchingErrors(Timeline timeline, double tolerance) {
+        var method = new SettlementMethod(MeterSource.DEVICES, BaselineMethod.AVERAGE_10);
+        assertThat(new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300, method).runTrials(1))
+                .hasSize(2)
+                .allSatisfy(outcome ->
+                        assertThat(outcome.computeRelativeErrors().mean()).isCloseTo(0, within(tolerance)));
     }
 
     /** The mean of 1,000 trials has a standard error of 1.4%. */
