@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| An error, or "Create event…", was 100 to 400 px above the window | Preview is at the end of a long form | The page scrolls to the answer |
+| An error, or "Create event…", was 100 to 400 px above the window | Preview is at the end of a long form | The page scrolls to the answer, and a tall dialog to its error |
 | "The target of 1 MWE-4", "Precool_s needs a start" | Field names without a value, and exponents, were not rewritten | They are. The form checks its own combinations, and names the line of a step |
 | A step after midnight was out of order; February 30 became March 2; a ramp-in without a start was ignored | | A time 12 hours or more before its predecessor is on the next day. The other two are refused |
 | A preview that exceeded the event's own limit could not be confirmed | The center refuses it without `confirm` | Previews send `confirm`, and show the warning |

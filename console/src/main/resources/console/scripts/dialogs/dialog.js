@@ -241,7 +241,18 @@ function renderGuard(warnings) {
  * @param {() => Submission | undefined} [getSubmission] returns the change whose state the dialog shows
  */
 function showDialog(context, dialog, title, renderContent, resource, getSubmission) {
-  const entry = { renderDialog: () => patchChildren(dialog, renderContent()), resource, getSubmission };
+  /** @type {string | undefined} */
+  let shownError;
+  const renderDialog = () => {
+    patchChildren(dialog, renderContent());
+    // An error is the last thing before the buttons, and a tall dialog scrolls.
+    const error = dialog.querySelector("form > .callout.critical")?.textContent;
+    if (error && error !== shownError) {
+      dialog.scrollTop = dialog.scrollHeight;
+    }
+    shownError = error;
+  };
+  const entry = { renderDialog, resource, getSubmission };
   dialog.ariaLabel = title;
   dialog.returnValue = "";
   dialog.onclose = () => {

@@ -113,9 +113,12 @@ class SignOnTest {
                 .contains("refused", "single sign-on");
         try (ConsoleTab local = browser.openTab(consoleUrl)
                 .signIn(cluster.directory.getSecrets().readAdministratorToken())) {
+            local.page.setViewportSize(1366, 657);
             local.clickButton("Approve");
+            local.awaitText("dialog", "short of the target");
             local.confirmDialog();
             local.awaitText("dialog", "did not take effect", "give an override reason");
+            local.assertUncovered("dialog .callout.critical");
             local.fillField("Reason", "frequency");
             local.saveScreenshot("sign-on-other-kind");
             local.confirmDialog();
