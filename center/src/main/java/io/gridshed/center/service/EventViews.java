@@ -225,7 +225,10 @@ final class EventViews {
                         .anyMatch(share -> !EventTable.isClosed(share)
                                 && share.getCancelHardEndMillis() != 0
                                 && share.getCancelHardEndMillis() < hardEndMillis)
-                || EventTable.isCancelledInEveryRegion(event);
+                || (EventTable.isCancelledInEveryRegion(event)
+                        && (nowMillis < hardEndMillis
+                                || event.getSharesMap().values().stream()
+                                        .anyMatch(share -> share.getLocalHardEndMillis() <= hardEndMillis)));
         EventState state = isCancelled
                 ? EventState.CANCELLED
                 : EventState.computeState(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);

@@ -42,6 +42,27 @@ class EventViewsTest {
     }
 
     @Test
+    void keepsAnEventEndedThatItsRegionCancelledAfterTheHardEnd() {
+        Share.Builder share = Share.newBuilder().setIsCancelledLocally(true);
+        EventRecord.Builder event = EventRecord.newBuilder().setEndMillis(60_000);
+
+        assertThat(EventViews.getState(
+                        event.putShares(
+                                        "north",
+                                        share.setLocalHardEndMillis(70_000).build())
+                                .build(),
+                        200_000))
+                .isEqualTo(EventState.ENDED);
+        assertThat(EventViews.getState(
+                        event.putShares(
+                                        "north",
+                                        share.setLocalHardEndMillis(50_000).build())
+                                .build(),
+                        200_000))
+                .isEqualTo(EventState.CANCELLED);
+    }
+
+    @Test
     void keepsAnEventEndedThatOneRegionHadCancelledBeforeALateCancel() {
         EventRecord event = EventRecord.newBuilder()
                 .setEndMillis(60_000)

@@ -11,8 +11,10 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,6 +33,9 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
 
     /** In rated powers: 2.5 standard deviations of the difference of two loads that are each on half of the time. */
     private static final double NOISE_RATIO = 1.75;
+
+    /** The noise counts up to this multiple of the expected rebound, so devices that do not rebound have no excess. */
+    private static final double MAX_NOISE_RATIO = 4;
 
     /**
      * Returns the limited feeders that have some of the selection.
@@ -109,15 +114,18 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
             return FeederExcess.newBuilder()
                     .setFeeder(feeder.feeder)
                     .setExcessWatts((long) (feeder.fraction * peakWatts
-                            + Math.min(feeder.fraction * peakWatts, feeder.noiseWatts / 2)
+                            + Math.min(MAX_NOISE_RATIO * feeder.fraction * peakWatts, feeder.noiseWatts)
                             - feeder.limitWatts))
                     .build();
         }));
     }
 
+    /** Keeps the largest excess of each feeder. */
     static List<FeederExcess> selectLargest(Stream<FeederExcess> excesses) {
+        Set<String> feeders = new HashSet<>();
         return excesses.filter(excess -> excess.getExcessWatts() > 0)
                 .sorted(Comparator.comparingLong(FeederExcess::getExcessWatts).reversed())
+                .filter(excess -> feeders.add(excess.getFeeder()))
                 .limit(MAXIMUM_EXCESS_COUNT)
                 .toList();
     }

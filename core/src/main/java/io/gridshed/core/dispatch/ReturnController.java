@@ -4,6 +4,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.plan.ReturnModel;
+import io.gridshed.core.plan.proto.FeederExcess;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.AssignmentChange;
@@ -17,6 +18,7 @@ import io.gridshed.protocol.message.DeviceType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -135,8 +137,11 @@ final class ReturnController {
             held.or(Bitmaps.filterBitmap(
                     feeder.devices(), deviceIndex -> getDueMillis(feederTimes, deviceIndex) > nowMillis));
         }
-        forecast.clearFeederExcesses().addAllFeederExcesses(FeederShare.listExcesses(feeders, spec, peaks, (double)
-                forecast.getPeakReboundWatts()));
+        // No feeder is measured, so a later fit cannot show that an earlier excess did not occur.
+        List<FeederExcess> excesses = FeederShare.selectLargest(Stream.concat(
+                forecast.getFeederExcessesList().stream(),
+                FeederShare.listExcesses(feeders, spec, peaks, (double) forecast.getPeakReboundWatts()).stream()));
+        forecast.clearFeederExcesses().addAllFeederExcesses(excesses);
         return held;
     }
 

@@ -12,12 +12,21 @@ class ControlledReturnTest {
     private static final int DEVICE_COUNT = 20_000;
 
     @Test
+    void showsAnExcessOfTheFeedersWhoseRandomLoadExceedsTheirLimits() {
+        ReturnStudy.Rebound rebound = new ReturnStudy(LoopFleet.PHYSICAL, 5000, 2, 1.5, 0).runRebound(true);
+
+        assertThat(rebound.feederPeakRatios()).allMatch(ratio -> ratio > 1);
+        assertThat(rebound.feedersWithShownExcess()).containsExactlyInAnyOrder("f0", "f1", "f2");
+    }
+
+    @Test
     void keepsTheTrueReboundWithinTheLimitsOfTheEventAndOfItsFeeders() {
         ReturnStudy.Rebound controlled = createStudy(1).runRebound(true);
         ReturnStudy.Rebound uncontrolled = createStudy(1).runRebound(false);
 
         assertThat(controlled.peakRatio()).isLessThan(1);
         assertThat(controlled.feederPeakRatios()).allMatch(ratio -> ratio < 1);
+
         assertThat(controlled.comfortViolationCount()).isZero();
         assertThat(uncontrolled.peakRatio()).isGreaterThan(1);
         assertThat(uncontrolled.feederPeakRatios()).allMatch(ratio -> ratio > 1);

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
 import io.gridshed.core.center.RampShares;
 import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.plan.proto.FeederExcess;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
@@ -38,6 +39,7 @@ final class ReturnStudy {
     record Rebound(
             double peakRatio,
             List<Double> feederPeakRatios,
+            List<String> feedersWithShownExcess,
             double plannedPeakRatio,
             long comfortViolationCount,
             double windowHours,
@@ -144,6 +146,9 @@ final class ReturnStudy {
         return new Rebound(
                 peakWatts / limitWatts,
                 Doubles.asList(feederRatios),
+                getNorth().getEvent("a").controllerState().getReturnForecast().getFeederExcessesList().stream()
+                        .map(FeederExcess::getFeeder)
+                        .toList(),
                 plannedWatts / limitWatts,
                 loop.streamDevices()
                         .filter(device -> device.appliance.hasViolatedComfort())
