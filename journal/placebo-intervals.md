@@ -47,12 +47,16 @@ The two constants were chosen once, from the prototype's results on the same hom
 test. The solar and battery variants and the [events against the truth](shared-intervals.md) played no part in it. The band has no slack at 3 to 5
 controls: a first run with 2,000 randomizations had two ResStock cells at 98.3%, which were 97.9% and 97.8% with 8,000.
 
+One study of events covered the truth in 186 of 200 runs, which a true 95% gives in about one study of eight. `EventAccuracyStudy single physical 5000 300 600 500001` then covered it in 574 of 600, or 95.7%, so the constants stay.
+
 ## Missing readings
 
 A missing interval earns nothing, so a total with 12% of its readings outstanding is 12% low. Imputing them would pay for shed that no meter saw.
 The total stays as measured, states its coverage, and its interval reaches up to the extrapolated total. That assumes that readings are missing
 at random. A first run of `EventAccuracyStudy` showed the other case by accident: its meter ranges were too narrow, so only rebounding
 devices lost readings, and the total was 4% high with no interval covering the truth. An enrolled range must contain a healthy device's peak.
+
+The interval allows for the worst case, and so is wide: with a fifth of the readings missing at random, the total is 20% low and its margin 113%.
 
 ## Cost
 

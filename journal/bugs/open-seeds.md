@@ -14,9 +14,11 @@ Of 11,415 new seeds, these 5 failed. All but the last pass at that commit with t
 | 7192835 | Two causes. An exempt charger had left a rebuilt region, which must assume a lease for 15 minutes. [The product](exemption-acknowledged-before-equipment-release.md) kept an unrelated import `pending` for it. The exemption itself rightly stays `pending` that long, and the model allowed 10 minutes | An import awaits only its own devices. The model waits for that lease, only while an answer names unreleased equipment | `ConnectorEndToEndTest.keepsAnExemptionPendingUntilItsReleaseIsConfirmed`, `EquipmentReleasesTest.countsUnconfirmedEquipmentWhileALeaseOfALostCellMayRun` |
 | 7202865 | [The product](restored-center-accepts-refused-amend.md) restored an amend without its refusal | The refusal is copied too. That changes the seed's course | `RestoredRefusalTest` |
 
-## Seed 9300709 at 03d987f3
+## Seeds from 9300001 at 03d987f3
 
-The model was wrong. It compared an amend's total of 69 kW with the approval threshold of 40 kW. South had cancelled the event at its own API, so only north's 35 kW were commanded, which is what the [threshold bounds](../approval-bound.md).
+Three of 1,000 failed, and each passes at that commit with its correction alone. Seeds 9300869 and 9300933 repeat 7157989.
+
+In seed 9300709 the model was wrong. It compared an amend's total of 69 kW with the approval threshold of 40 kW. South had cancelled the event at its own API, so only north's 35 kW were commanded, which is what the [threshold bounds](../approval-bound.md).
 The model now omits a share that the other region has cancelled. `EventModelTest` has the case.
 
 ## Seeds from 7000000
