@@ -1,0 +1,38 @@
+# What the fixes after 44df8a5a cost
+
+Each bug's entry has its own cost. These runs compare whole versions alternately, on an otherwise idle AMD EPYC virtual machine with 32 cores. No run had a violation.
+
+## 5M devices at 5bce6d5b
+
+`benchmarks/time_breakdown.py ./gridshed DIR`, which is [`peak-event` with a hold of 70 s](where-the-time-goes.md):
+
+| Three runs, in order | 44df8a5a | 5bce6d5b |
+|---|---|---|
+| Dispatch, p95 of the worst region, s | 4.06, 3.65, 3.63 | 3.17, 3.62, 4.42 |
+| Its first command, s | 0.35, 0.37, 0.38 | **0.61, 0.65, 0.41** |
+| Cancel, p95 of the worst region, s | 3.76, 3.04, 2.96 | 3.38, 2.72, 3.52 |
+| Result, s | 18.9, 15.5, 12.8 | 14.2, 14.7, 14.7 |
+| Import, s | 20.0, 19.3, 21.3 | 19.1, 20.2, 19.9 |
+| Live heap per device and node, bytes | 293, 291, 298 | 297, 295, 296 |
+| CPU of the whole run, s | 6,689, 6,298, 5,915 | 5,978, 6,234, 6,372 |
+| The host's delay of the virtual CPUs, s | 176, 85, 53 | 23, 14, 19 |
+
+Only the first command is later in every run, by up to 0.3 s. We suspect the event's roster, and did not isolate it. The host delayed the release more, which can hide a small cost elsewhere.
+
+## 2M devices at 72a87e4e
+
+```sh
+EVENT='action: submit_event, scope: all, target_mw: 450, end_at_s: 3600'
+./gridshed bench --device-count 2000000 --set telemetry.history_h=0 --set duration_s=50 \
+  --set "timeline=[{at_s: 10, event_id: E1, $EVENT}, {at_s: 30, action: cancel_event, event_id: E1}]"
+```
+
+| Three runs, in order | 44df8a5a | 72a87e4e |
+|---|---|---|
+| Wall time with enrollment, s | 184, 129, 138 | 154, 151, 127 |
+| CPU of servers and simulator, s | 2,292, 1,740, 1,885 | 1,955, 1,921, 1,516 |
+| The host's delay of the virtual CPUs, s | 1,152, 198, 176 | 448, 474, 44 |
+| Live heap per device and node, bytes | 398, 417, 424 | 395, 404, 404 |
+
+No cost shows, but the host's delay varies more than the two versions do, so a cost of 10% would not show either.
+The reach times were cut from the recorded output, and are not known.
