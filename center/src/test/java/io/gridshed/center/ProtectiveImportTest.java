@@ -115,6 +115,18 @@ class ProtectiveImportTest {
     }
 
     @Test
+    void acceptsAnEndedRowWhoseOtherReadingPutsItsEndAmongNotes() throws IOException {
+        String rows = "\nh1,\"DOE,JOHN\",,2020-06-30,\nh2,\"ROE,JANE\",555-0100,2091-06-30,";
+
+        assertThat(importExemptions(services, "home_id,Name,Phone,until,Notes" + rows + "oxygen\n")
+                        .outcome())
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThatThrownBy(
+                        () -> importExemptions(services, "home_id,Name,Phone,until,Certified" + rows + "2020-01-01\n"))
+                .hasMessageContainingAll("line 2", "'h1'", "for longer");
+    }
+
+    @Test
     void checksTheIdentifiersOfADeviceThatIsEnrolledAgain() throws IOException {
         services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d1")));
         importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,H1");

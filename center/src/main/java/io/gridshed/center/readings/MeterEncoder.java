@@ -101,9 +101,9 @@ final class MeterEncoder {
             totals.wattHoursByChannel[header.getSeriesCode() % Channel.COUNT] += wattHours;
             MeterPeriod period = findPeriod(startSeconds * 1000);
             if (period == null) {
-                totals.unownedCount += quality == ValueStatus.MISSING ? 0 : 1;
+                totals.unownedCount += ValueStatus.hasEnergy(quality) ? 1 : 0;
                 // A file may pad a day with missing values beyond its meter's period.
-                if (quality != ValueStatus.MISSING || periods.isEmpty()) {
+                if (ValueStatus.hasEnergy(quality) || periods.isEmpty()) {
                     reportUnowned(lineNumber, startSeconds);
                 }
                 return;
@@ -120,7 +120,7 @@ final class MeterEncoder {
             }
             long firstInterval = startSeconds / grid.getIntervalSeconds();
             int status = ValueStatus.createStatus(quality, firstInterval, intervalCount);
-            if (quality == ValueStatus.MISSING && revision != HeldSeries.NO_REVISION) {
+            if (!ValueStatus.hasEnergy(quality) && revision != HeldSeries.NO_REVISION) {
                 status = ValueStatus.markWithdrawal(status);
             }
             if (getOwners(period).isShared(startSeconds * 1000, (startSeconds + seconds) * 1000)) {

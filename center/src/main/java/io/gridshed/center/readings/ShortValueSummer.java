@@ -33,8 +33,8 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
     }
 
     private void countOverlap(ShortValue kept, ShortValue other) {
-        if (other.quality() == ValueStatus.MISSING) {
-            totals.countByQuality[ValueStatus.MISSING]++;
+        if (!ValueStatus.hasEnergy(other.quality())) {
+            totals.countByQuality[other.quality()]++;
         } else if (BY_RANK.compare(kept, other) > 0
                 || (kept.seconds() == other.seconds() && kept.milliwattHours() == other.milliwattHours())) {
             totals.repeatedCount++;
@@ -62,7 +62,7 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
             seconds += part.seconds();
             quality = Math.min(quality, part.quality());
         }
-        if (seconds == gridSeconds && quality != ValueStatus.MISSING) {
+        if (seconds == gridSeconds && ValueStatus.hasEnergy(quality)) {
             return new ShortValue(
                     lineNumber,
                     startSeconds,
@@ -72,7 +72,7 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
                     parts.getFirst().revision());
         }
         for (ShortValue part : parts) {
-            if (part.quality() != ValueStatus.MISSING) {
+            if (ValueStatus.hasEnergy(part.quality())) {
                 totals.rejectedCount++;
                 totals.addProblem(() ->
                         "%s, line %d: the value at %s does not count, because the file lacks a value for the rest of the %d s from %s. Send them in one file"
@@ -85,11 +85,19 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
             }
         }
         long revision = parts.stream()
-                .filter(part -> part.quality() == ValueStatus.MISSING)
+                .filter(part -> !ValueStatus.hasEnergy(part.quality()))
                 .mapToLong(ShortValue::revision)
                 .max()
                 .orElse(HeldSeries.NO_REVISION);
-        return new ShortValue(lineNumber, startSeconds, gridSeconds, 0, ValueStatus.MISSING, revision);
+        boolean isAbsent = quality == ValueStatus.ABSENT
+                && parts.stream().allMatch(part -> part.quality() != ValueStatus.MISSING && part.milliwattHours() == 0);
+        return new ShortValue(
+                lineNumber,
+                startSeconds,
+                gridSeconds,
+                0,
+                isAbsent ? ValueStatus.ABSENT : ValueStatus.MISSING,
+                revision);
     }
 
     private static @Nullable ShortValue findOverlap(List<ShortValue> parts, ShortValue value) {

@@ -87,7 +87,7 @@ class StrayQuotesTest {
     }
 
     private static boolean isAtEdge(CharSequence text, int index) {
-        return index < 0 || index == text.length() || ",;|\t\r\n\"".indexOf(text.charAt(index)) >= 0;
+        return index < 0 || index == text.length() || ",;|\t\r\n\" ".indexOf(text.charAt(index)) >= 0;
     }
 
     private static void checkFile(String text, MedicalList list) throws IOException {
@@ -109,7 +109,7 @@ class StrayQuotesTest {
                 .filter(_ -> random.nextInt(5) < 2)
                 .forEach(columns::add);
         Collections.shuffle(columns, random);
-        String separator = chooseElement(List.of(",", ";", "\t", "|"), random);
+        String separator = chooseElement(List.of(",", ";", "\t", "|", ", ", "; "), random);
         if (columns.size() == 1 && surplus != SurplusSeparators.NONE) {
             // A header of one column shows no separator, so any other is refused as part of an identifier.
             separator = ",";

@@ -320,6 +320,70 @@ class PremisesMetersTest {
         assertThat(listNetValues("empty-cell")).containsExactly(1600, 900);
     }
 
+    @ParameterizedTest
+    @CsvSource({"900,0", "900,5", "300,0", "300,5"})
+    void fillsAnEmptyRowFromItsImportAlone(int seconds, int revision) throws IOException {
+        String id = "filled-%d-%d".formatted(seconds, revision);
+        registerMeters("%s,%<s,a".formatted(id));
+        String header = "meter_id,interval_start,interval_seconds,import_kwh,export_kwh,revision\n";
+        if (revision > 0) {
+            cluster.runForJson("readings import", writeFile(header + createParts(id, seconds, "1,0.1,1")));
+        }
+        cluster.runForJson(
+                "readings import",
+                writeFile(header + createParts(id, seconds, ",," + revision) + id + ",@1,900,1,,1\n"));
+
+        cluster.runForJson("readings correct --reason gap", writeFile(header + createParts(id, seconds, "0.1,,0")));
+
+        assertThat(listNetValues(id)).containsExactly(100 * 900 / seconds, 1000);
+    }
+
+    /** Returns the rows that cover the first quarter hour. */
+    private String createParts(String meterId, int seconds, String values) {
+        return IntStream.range(0, 900 / seconds)
+                .mapToObj(part ->
+                        "%s,%s,%d,%s\n".formatted(meterId, start.plusSeconds((long) part * seconds), seconds, values))
+                .collect(Collectors.joining());
+    }
+
+    @Test
+    void reportsAValueThatAMissingDirectionHides() throws IOException {
+        registerMeters("marked,marked,a");
+        String header = "meter_id,interval_start,interval_seconds,import_kwh,export_kwh,quality\n";
+        cluster.runForJson("readings import", writeFile(header + "marked,@0,900,0,0,missing\nmarked,@1,900,1,0,A\n"));
+
+        var output = cluster.runCli("readings correct --reason gap", writeFile(header + "marked,@0,900,0.7,,A\n"));
+
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("0 counted", "line 2", "other direction");
+        cluster.runForJson("readings correct --reason gap", writeFile(header + "marked,@0,900,0.7,0,A\n"));
+        assertThat(listNetValues("marked")).containsExactly(700, 1000);
+    }
+
+    @Test
+    void erasesNoReadingByTheEmptyCellsOfACorrection() throws IOException {
+        registerMeters("unerased,unerased,a");
+        cluster.runForJson("readings import", writeFile("""
+                meter_id,interval_start,interval_seconds,wh,direction
+                unerased,@0,900,700,net
+                unerased,@1,900,700,net
+                unerased,@2,900,700,net
+                unerased,@3,900,700,import
+                """));
+
+        var output = cluster.runCli("readings correct --reason misread", writeFile("""
+                meter_id,interval_start,interval_seconds,import_kwh,export_kwh
+                unerased,@0,900,,0
+                unerased,@1,900,,0.1
+                unerased,@2,900,0.9,0.1
+                unerased,@3,900,,
+                """));
+
+        assertThat(listNetValues("unerased")).containsExactly(700, 700, 800, 700);
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("line 2", "net energy");
+    }
+
     @Test
     void readsAnEmptyImportAsZeroOnlyBesideANonzeroExport() throws IOException {
         registerMeters("solar,solar,a");

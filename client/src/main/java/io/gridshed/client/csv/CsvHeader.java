@@ -38,6 +38,7 @@ final class CsvHeader {
 
     final CsvRecord record;
     final char separator;
+    final boolean isSeparatorPadded;
     final ColumnMapping mapping;
     final List<String> requiredColumns;
 
@@ -46,9 +47,15 @@ final class CsvHeader {
 
     private final Map<String, List<Integer>> indexesByMeaning = new ConcurrentHashMap<>();
 
-    CsvHeader(CsvRecord record, char separator, ColumnMapping mapping, List<String> requiredColumns) {
+    CsvHeader(
+            CsvRecord record,
+            char separator,
+            boolean isSeparatorPadded,
+            ColumnMapping mapping,
+            List<String> requiredColumns) {
         this.record = record;
         this.separator = separator;
+        this.isSeparatorPadded = isSeparatorPadded;
         this.mapping = mapping;
         this.requiredColumns = requiredColumns;
         keys = IntStream.range(0, record.cells().size())
@@ -168,11 +175,13 @@ final class CsvHeader {
     private static Optional<CsvHeader> parseHeader(
             String text, long lineNumber, ColumnMapping mapping, List<String> requiredColumns) throws IOException {
         List<CsvHeader> candidates = new ArrayList<>();
+        String firstLine = text.lines().findFirst().orElse("");
         for (char separator : List.of(',', ';', '\t', '|')) {
             try {
                 CsvRecord record = new CsvRecords(Reader.of(text), separator, lineNumber, 0).readRecord();
                 if (record != null) {
-                    candidates.add(new CsvHeader(record, separator, mapping, requiredColumns));
+                    candidates.add(new CsvHeader(
+                            record, separator, firstLine.contains(separator + " "), mapping, requiredColumns));
                 }
             } catch (JsonProcessingException _) {
                 // A title may have an unclosed quote.

@@ -186,7 +186,8 @@ public final class CsvReader implements Closeable {
             for (int index = original.firstSeparatorIndex();
                     index < Math.min(original.cells().size(), getColumnCount());
                     index++) {
-                for (CsvRecord other : original.splitCell(index, header.separator, MAX_JOINED_COUNT)) {
+                for (CsvRecord other :
+                        original.splitCell(index, header.separator, header.isSeparatorPadded, MAX_JOINED_COUNT)) {
                     row = other;
                     if (!other.hasValueFrom(getColumnCount())) {
                         action.run();

@@ -136,9 +136,15 @@ final class LongCsvParser {
                 || (values.selectColumn().isEmpty() && (isCorrection || energy.hasDirection() || !hasNonzeroExport()));
         addValue(flow, values.selectColumn(), interval, orderedStart, isImportMissing ? ValueStatus.MISSING : quality);
         // With a direction column, another row can have the export.
-        boolean skipsEmptyExport = energy.hasDirection() || (isCorrection && quality != ValueStatus.MISSING);
+        boolean isMarkedMissing = quality == ValueStatus.MISSING && energy.readQuality() == ReadingRows.Quality.MISSING;
+        boolean skipsEmptyExport = energy.hasDirection() || (isCorrection && !isMarkedMissing);
         if (skipsEmptyExport ? !values.export().isEmpty() : values.export().isPresent()) {
-            addValue("received", values.export(), interval, orderedStart, quality);
+            addValue(
+                    "received",
+                    values.export(),
+                    interval,
+                    orderedStart,
+                    quality == ValueStatus.MISSING && !isMarkedMissing ? ValueStatus.ABSENT : quality);
         }
     }
 

@@ -111,6 +111,9 @@ public final class EnergySum {
     }
 
     private void addValue(int offset, long imported, long exported, int status, long rank) {
+        if (ValueStatus.getQuality(status) == ValueStatus.ABSENT) {
+            return;
+        }
         importWattHours[offset] += imported;
         exportWattHours[offset] += exported;
         statuses[offset] = ValueStatus.combineStatuses(statuses[offset], status);

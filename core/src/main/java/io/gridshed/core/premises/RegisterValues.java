@@ -2,6 +2,7 @@ package io.gridshed.core.premises;
 
 import io.gridshed.core.premises.SeriesValues.Effect;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The three channels of one register of a meter, in the same range. The net channel counts where it outranks both others. */
 public record RegisterValues(SeriesValues imported, SeriesValues exported, SeriesValues net) {
@@ -73,6 +74,25 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
             }
         }
         return false;
+    }
+
+    /** Returns whether a correction that has been added stays missing for its other direction, which it does not withdraw itself. */
+    public boolean isHiddenByOtherDirection(Channel channel, long startInterval, int status, long rank) {
+        SeriesValues other = channel == Channel.IMPORT ? exported : imported;
+        return channel != Channel.NET
+                && SeriesValues.isCorrection(rank)
+                && streamOffsets(startInterval, startInterval + ValueStatus.getIntervalCount(status))
+                        .anyMatch(offset -> other.isMissing(offset) && other.ranks[offset] != rank);
+    }
+
+    /** Returns whether an export in the range would replace net energy, beside an import that is missing. */
+    public boolean hasNetEnergyWithoutImport(long startInterval, long endInterval) {
+        return streamOffsets(startInterval, endInterval)
+                .anyMatch(offset -> isNetCounted(offset) && net.hasEnergy(offset) && imported.isMissing(offset));
+    }
+
+    private IntStream streamOffsets(long startInterval, long endInterval) {
+        return IntStream.range((int) (startInterval - net.firstInterval), (int) (endInterval - net.firstInterval));
     }
 
     boolean isNetCounted(int offset) {

@@ -65,8 +65,7 @@ public final class SeriesValues {
     public Effect addValue(long interval, int value, int status, long rank, long commitIndex) {
         int offset = (int) (interval - firstInterval);
         boolean hadEnergy = hasEnergy(offset);
-        boolean differs =
-                hadEnergy != (ValueStatus.getQuality(status) > ValueStatus.MISSING) || wattHours[offset] != value;
+        boolean differs = hadEnergy != ValueStatus.hasEnergy(status) || wattHours[offset] != value;
         if (!outranks(rank, commitIndex, ranks[offset], commitIndexes[offset])) {
             return differs && rank == ranks[offset] ? Effect.CONFLICTED : Effect.REPEATED;
         }
@@ -78,7 +77,11 @@ public final class SeriesValues {
     }
 
     boolean hasEnergy(int offset) {
-        return ValueStatus.getQuality(statuses[offset]) > ValueStatus.MISSING;
+        return ValueStatus.hasEnergy(statuses[offset]);
+    }
+
+    boolean isMissing(int offset) {
+        return ValueStatus.getQuality(statuses[offset]) == ValueStatus.MISSING;
     }
 
     /** Returns whether the interval has an imported withdrawal with a higher rank than {@code rank}. */

@@ -6,6 +6,9 @@ package io.gridshed.core.premises;
  */
 public final class ValueStatus {
     // The qualities, from worst to best. The status of an interval without a value is 0.
+    /** A withdrawal after which the channel has no value, and so counts as 0 beside the other direction. */
+    public static final int ABSENT = 0;
+
     public static final int MISSING = 1;
     public static final int ESTIMATED = 2;
     public static final int ACTUAL = 3;
@@ -41,6 +44,10 @@ public final class ValueStatus {
 
     public static int getQuality(int status) {
         return status & ACTUAL;
+    }
+
+    public static boolean hasEnergy(int status) {
+        return getQuality(status) > MISSING;
     }
 
     public static int getIntervalCount(int status) {

@@ -1,8 +1,10 @@
 package io.gridshed.region.readings;
 
+import static io.gridshed.core.premises.ValueStatus.hasEnergy;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.premises.Channel;
@@ -27,6 +29,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,8 @@ final class PremisesComparison {
 
     /** @param seriesEffect disregards the register's other channels */
     private record AddedReading(long startInterval, int status, long rank, Effect seriesEffect) {}
+
+    private record AddedChunk(SeriesChunk chunk, List<AddedReading> readings) {}
 
     /** @param view includes the earlier batches of the same import */
     PremisesComparison(PremisesView view, PremisesBatch batch, TimeCheck timeCheck) {
@@ -107,7 +112,7 @@ final class PremisesComparison {
     private Extent measureExtent(int position) {
         MeterReadings meter = batch.getMeters(position);
         List<SeriesChunk> chunks = new ArrayList<>();
-        meter.getChunksList().forEach(chunk -> addStorableParts(meter, chunk, chunks));
+        meter.getChunksList().forEach(chunk -> addStorableParts(meter, chunk, timeCheck, chunks));
         reducedBatch.setMeters(position, meter.toBuilder().clearChunks().addAllChunks(chunks));
         long firstInterval = Integer.MAX_VALUE;
         long endInterval = 0;
@@ -119,9 +124,9 @@ final class PremisesComparison {
         return new Extent(position, meters.findMeterIndex(meter.getMeterId()), firstInterval, endInterval);
     }
 
-    private void addStorableParts(MeterReadings meter, SeriesChunk chunk, List<SeriesChunk> parts) {
+    private void addStorableParts(MeterReadings meter, SeriesChunk chunk, TimeCheck check, List<SeriesChunk> parts) {
         long firstInterval = openChunk(chunk);
-        if (timeCheck.findRejection(
+        if (check.findRejection(
                         grid.getStartMillis(firstInterval),
                         grid.getStartMillis(firstInterval + cursor.getReadingCount()))
                 == null) {
@@ -136,7 +141,7 @@ final class PremisesComparison {
                 readingEndMillis =
                         startMillis + grid.getStartMillis(ValueStatus.getIntervalCount((int) cursor.getIndex()));
                 String previousRejection = rejection;
-                rejection = timeCheck.findRejection(startMillis, readingEndMillis);
+                rejection = check.findRejection(startMillis, readingEndMillis);
                 if (rejection != null && !chunk.getIsCopy() && hasEnergy((int) cursor.getIndex())) {
                     reply.setRejectedCount(reply.getRejectedCount() + 1);
                     if (previousRejection == null || reply.getProblemsCount() == 0) {
@@ -183,24 +188,46 @@ final class PremisesComparison {
                             stored.get(seriesIndexes.getOrDefault(seriesCode, -1)),
                             () -> new SeriesValues(firstInterval, (int) (endInterval - firstInterval))));
             MeterReadings.Builder reduced = meter.toBuilder().clearChunks();
-            List<List<AddedReading>> readingsByChunk = new ArrayList<>();
-            for (SeriesChunk chunk : meter.getChunksList()) {
-                readingsByChunk.add(new ArrayList<>());
-                if (addChunk(chunk, getSeries.apply(chunk.getSeriesCode()), readingsByChunk.getLast())) {
-                    reduced.addChunks(chunk);
+            Function<SeriesChunk, RegisterValues> getRegister =
+                    chunk -> RegisterValues.collectSeries(chunk.getSeriesCode() / Channel.COUNT, getSeries);
+            List<AddedChunk> addedChunks = new ArrayList<>();
+            // Whether an export can be stored depends on the import, which has a lower code.
+            for (SeriesChunk whole : ImmutableList.sortedCopyOf(
+                    Comparator.comparingInt(SeriesChunk::getSeriesCode), meter.getChunksList())) {
+                for (SeriesChunk chunk : removeErasingExports(meter, whole, getRegister)) {
+                    addedChunks.add(new AddedChunk(chunk, new ArrayList<>()));
+                    if (addChunk(
+                            chunk,
+                            getSeries.apply(chunk.getSeriesCode()),
+                            addedChunks.getLast().readings())) {
+                        reduced.addChunks(chunk);
+                    }
                 }
             }
             // Whether a reading counts depends on all channels of its register.
-            for (int index = 0; index < meter.getChunksCount(); index++) {
-                SeriesChunk chunk = meter.getChunks(index);
-                reportChunk(
-                        meter,
-                        chunk,
-                        readingsByChunk.get(index),
-                        RegisterValues.collectSeries(chunk.getSeriesCode() / Channel.COUNT, getSeries));
-            }
+            addedChunks.forEach(
+                    added -> reportChunk(meter, added.chunk(), added.readings(), getRegister.apply(added.chunk())));
             reducedBatch.setMeters(extent.position(), reduced);
         }
+    }
+
+    /** Rejects the corrected exports that would turn net energy into a missing value. */
+    private List<SeriesChunk> removeErasingExports(
+            MeterReadings meter, SeriesChunk chunk, Function<SeriesChunk, RegisterValues> getRegister) {
+        if (!batch.getIsCorrection() || Channel.fromSeriesCode(chunk.getSeriesCode()) != Channel.EXPORT) {
+            return List.of(chunk);
+        }
+        RegisterValues register = getRegister.apply(chunk);
+        List<SeriesChunk> parts = new ArrayList<>();
+        addStorableParts(
+                meter,
+                chunk,
+                (startMillis, endMillis) ->
+                        register.hasNetEnergyWithoutImport(grid.getInterval(startMillis), grid.getInterval(endMillis))
+                                ? "has net energy, which an export alone cannot correct. Send its import too"
+                                : null,
+                parts);
+        return parts;
     }
 
     /** Appends to {@code readings}, and returns whether any value counts in its series. One that does not count now never will. */
@@ -240,6 +267,11 @@ final class PremisesComparison {
                         register.classifyReading(channel, reading.startInterval(), reading.status(), reading.rank());
                 effect = registerEffect == Effect.COUNTED ? effect : registerEffect;
             }
+            boolean isHidden = (effect == Effect.COUNTED || effect == Effect.REVISED)
+                    && hasEnergy(reading.status())
+                    && register.isHiddenByOtherDirection(
+                            channel, reading.startInterval(), reading.status(), reading.rank());
+            effect = isHidden ? Effect.CONFLICTED : effect;
             if (!chunk.getIsCopy() && hasEnergy(reading.status())) {
                 countEffect(effect);
             } else if (!chunk.getIsCopy() && effect == Effect.REVISED) {
@@ -251,13 +283,21 @@ final class PremisesComparison {
                         meter,
                         chunk,
                         grid.getStartMillis(reading.startInterval()),
-                        isWithdrawn
-                                ? "has no revision and needs 'readings correct', because a file with a revision left it missing"
-                                : reading.seriesEffect() == Effect.CONFLICTED
-                                        ? "already has another value of the same revision"
-                                        : "already has a reading of another length, or another energy in its net or directional channels");
+                        describeConflict(reading, isWithdrawn, isHidden));
             }
         }
+    }
+
+    private static String describeConflict(AddedReading reading, boolean isWithdrawn, boolean isHidden) {
+        if (isWithdrawn) {
+            return "has no revision and needs 'readings correct', because a file with a revision left it missing";
+        }
+        if (isHidden) {
+            return "stays missing until its other direction has a value too";
+        }
+        return reading.seriesEffect() == Effect.CONFLICTED
+                ? "already has another value of the same revision"
+                : "already has a reading of another length, or another energy in its net or directional channels";
     }
 
     private void countEffect(Effect effect) {
@@ -268,10 +308,6 @@ final class PremisesComparison {
             case REVISED ->
                 reply.setCountedCount(reply.getCountedCount() + 1).setRevisedCount(reply.getRevisedCount() + 1);
         }
-    }
-
-    private static boolean hasEnergy(int status) {
-        return ValueStatus.getQuality(status) != ValueStatus.MISSING;
     }
 
     private void addProblem(MeterReadings meter, SeriesChunk chunk, long startMillis, String predicate) {

@@ -1,0 +1,27 @@
+# A correction of one direction left a gap missing, or erased a reading
+
+## How it showed
+
+An independent test of the fix for [empty cells](empty-cell-changes-other-channel.md) found two regressions, both "counted" with exit status 0. After an empty row, the correction `0.7,` left its interval missing.
+The correction `,0.1` made a stored net reading missing.
+
+## Cause
+
+An empty row stored a missing export, which a correction's empty cell no longer replaced. And a corrected export outranked the net value, beside an import that the correction had left missing.
+
+## Fix
+
+Invariant: only a mark makes an export missing, and a correction makes no interval missing unless it marks it so.
+
+An empty row now withdraws its export to `ABSENT`, which counts as 0. Storing an actual 0 was rejected, since the real row of the same revision would conflict with it. Storing nothing would bring a withdrawn export back.
+The region rejects a corrected export that would replace net energy without an import. A correction that a missing other direction hides is reported as a conflict.
+
+We first reported that for imports too. The property test of split files failed: the two directions come in separate files, each with its own gaps, and such files must import with exit status 0. So an import still counts per channel.
+
+## Cost
+
+None measured. The unreleased readings entry has one more status; stored values of 44df8a5a never have it.
+
+## Tests
+
+`PremisesMetersTest`: `fillsAnEmptyRowFromItsImportAlone`, `reportsAValueThatAMissingDirectionHides` and `erasesNoReadingByTheEmptyCellsOfACorrection`. All failed before the fix.
