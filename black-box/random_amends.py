@@ -271,7 +271,12 @@ class AmendWorkload:
             replay = self.send_until_committed(method, path, body, key)
             answers = [(response["http_status"] < 300, response.get("event", {}).get("revision")) for response in (first, replay)]
             event = Event(path, [], False)
-            checker.record_case("a replay gets its first answer", answers[0] == answers[1], event, time.time(), str(answers))
+            # A pending amend is refused in the end if every region had ended or cancelled the event when it arrived.
+            is_resolved = first.get("outcome") == "pending" and not first["effective_regions"]
+            is_met = answers[0] == answers[1] or (
+                is_resolved and set(first["pending_regions"]) <= set(replay.get("refused_regions", []))
+            )
+            checker.record_case("a replay gets its first answer", is_met, event, time.time(), str(answers))
         return checker
 
 

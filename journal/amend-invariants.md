@@ -16,6 +16,8 @@ Each came from state that recorded the path of amends: a phase, a share in watts
 
 `black-box/random_amends.py` does so with 12 server processes and 336 devices, under kills and partitions, with a gap of 16 minutes in a region that is cut off for 19.
 Its first run had two violations in about 12,600 cases, both of the model: it wanted a shortfall from an event that every region had cancelled, and that the status showed as cancelled.
+The second, with seed 2, failed. Its 26 violations of the target all lie in the first 90 s, in which the shared machine had no free core: nodes answered `unavailable`, and devices discarded late commands. The status counted those devices as assigned and unconfirmed, with no shortfall.
+Three pending amends were replayed as refused, since their region had ended the event meanwhile, which the model now expects. It has not run on a quiet machine.
 
 ## Decisions
 

@@ -25,6 +25,7 @@ A paused event whose next shed would outlast its 7 days is cancelled in the entr
 ## What failed
 
 `RandomRevisionsTest` failed at once, because its model knew one event per document. It now follows the newest event, and asserts that the previous one had ended and was not cancelled.
+The deterministic simulation knew no event `ID-2` either, and failed in seed 14. Each amendment now declares the event that it may create, to which the same checks of gaps and cancels apply.
 
 ## Limits
 

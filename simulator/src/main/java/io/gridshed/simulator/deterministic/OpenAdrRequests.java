@@ -19,7 +19,8 @@ final class OpenAdrRequests extends RequestSource {
     private static final String BASE_PATH = "/openadr3/3.1.0";
     private static final String EVENT_PATH = BASE_PATH + "/events/{eventID}";
 
-    private record Event(String eventId, Instant start) {}
+    /** @param possibleIds {@code eventId}, and one more for each amendment, which creates an event if it sheds after the last one's end */
+    private record Event(String eventId, Instant start, List<String> possibleIds) {}
 
     private final List<Event> events = new ArrayList<>();
     private @Nullable String programId;
@@ -51,10 +52,10 @@ final class OpenAdrRequests extends RequestSource {
 
     private void createEvent() {
         String requestId = operator.createRequestId();
-        var event = new Event(RegionViews.deriveId("oe-", requestId), context.getNow());
+        var event = new Event(RegionViews.deriveId("oe-", requestId), context.getNow(), new ArrayList<>());
         events.add(event);
         eventIds.add(event.eventId());
-        operator.recordPossibleChange(Description.ofEvent(OperatorRecord.SUBMIT_EVENT, event.eventId(), null));
+        addPossibleEvent(event, event.eventId());
         operator.sendUntilAnswered(
                 CENTER,
                 ApiCall.createCall("POST", BASE_PATH + "/events").withBody(drawDocument(event)),
@@ -62,7 +63,13 @@ final class OpenAdrRequests extends RequestSource {
                 _ -> {});
     }
 
+    private void addPossibleEvent(Event event, String eventId) {
+        event.possibleIds().add(eventId);
+        operator.recordPossibleChange(Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, null));
+    }
+
     private void changeEvent(Event event) {
+        addPossibleEvent(event, event.eventId() + "-" + (event.possibleIds().size() + 1));
 
         operator.sendOnce(
                 CENTER,
@@ -75,7 +82,7 @@ final class OpenAdrRequests extends RequestSource {
 
     private void deleteEvent(Event event) {
         var operation = new Operation(CENTER, context.getNowMicros());
-        model.events.addCancel(operation, event.eventId());
+        event.possibleIds().forEach(eventId -> model.events.addCancel(operation, eventId));
         operator.sendUntilAnswered(
                 CENTER,
                 ApiCall.createCall("DELETE", EVENT_PATH).withParameter("eventID", event.eventId()),
@@ -91,12 +98,10 @@ final class OpenAdrRequests extends RequestSource {
     private String drawDocument(Event event) {
         long stepSeconds = drawDurationSeconds() / 3;
         boolean hasGap = random.nextBoolean();
-        model.events.addSchedule(
-                context.getNowMicros(),
-                event.eventId(),
-                List.of(
-                        new TargetStep(event.start().plusSeconds(stepSeconds), hasGap ? 0.0 : 1.0),
-                        new TargetStep(event.start().plusSeconds(2 * stepSeconds), 1.0)));
+        List<TargetStep> steps = List.of(
+                new TargetStep(event.start().plusSeconds(stepSeconds), hasGap ? 0.0 : 1.0),
+                new TargetStep(event.start().plusSeconds(2 * stepSeconds), 1.0));
+        event.possibleIds().forEach(eventId -> model.events.addSchedule(context.getNowMicros(), eventId, steps));
         return """
                 {"programID": "%s", "priority": %d, "intervalPeriod": {"start": "%s", "duration": "PT%dS"}, "intervals": [
                 {"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]},
