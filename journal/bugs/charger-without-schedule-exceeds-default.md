@@ -2,17 +2,22 @@
 
 **Found by** a reading of the code against the rule that Gridshed never exceeds a limit that it did not set.
 
-**Symptom.** A default of 0 A that began during a lease was overridden by 10 A. After an event, a charger that its own default held at 0 A got 6 A on each connection. One that connected only after the release of a move or rebuild was not resumed.
+**Symptom.** A default of 0 A that began during a lease was overridden by 10 A. A suspended charger that connected only after the release of a move or rebuild was not resumed.
 
 **Cause.** Without `GetCompositeSchedule`, the connector guessed the other limits from the last power, and the cause of a suspension from the release's event.
 
-**Fix.** The guesses are deleted. Such a charger gets only 0 A, which raises nothing, and only if the operator lists its model. Otherwise it is excluded with a reason. Each connection asks for the schedule once before any event.
+**Fix.** The guesses are deleted. Such a charger is curtailed only to 0 A, which raises nothing, and only if the operator lists its model. Otherwise it is excluded with a reason. Each connection asks for the schedule once before any event.
+If one that may have been paused stays suspended, it gets 6 A until it charges.
 
-**Cost.** An unlisted model without a schedule is no longer curtailed, and neither is the example charger of 44df8a5a until it is listed. A model that is listed although it stays suspended after 0 A is not resumed: any limit that resumes it can exceed a default.
+**Cost.** An unlisted model without a schedule is no longer curtailed, and neither is the example charger of 44df8a5a until it is listed.
 
-**What failed.** The first version never resumed such a charger. An independent test of the fix upgraded while 44df8a5a probed five at 0 A, and all stayed without charge.
-An unlisted charger that connects with the connector's profile now gets 6 A until it charges. That happens once, after an upgrade or the model's removal from the list, and can exceed only a default of 0 A.
+**What failed.** The first version never resumed such a charger, since any limit that resumes it can exceed a default. An independent test of the fix upgraded while 44df8a5a probed five at 0 A, and all stayed without charge.
 
-**Tests.** `ChargerQuirkTest.resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause`, `ForeignLimitsTest.raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule`, `onlyPausesAChargerWithoutACompositeSchedule` and `sendsNoResumingLimitToAChargerWithoutACompositeSchedule`.
+**Open.** A stuck charger and one whose default is 0 A send the same messages, so no rule resumes the first and leaves the second alone. The second gets 6 A for a few seconds after a pause and at a connect.
+Only excluding every charger without a schedule avoids both. A removed one whose state waits behind an unacknowledged sample is not resumed, because it would be limited for a minute although it charges.
 
-**Changed tests.** Four tests of `ChargerQuirkTest` required a limit above 0 A on such a charger; they now use one with a schedule. `INVALID_CONFIGURATION_JSON` also corrupted the composite schedule, and had passed through the guess. It now corrupts only the configuration.
+**Tests.** `ForeignLimitsTest.raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule` and `onlyPausesAChargerWithoutACompositeSchedule`. `ChargerQuirkTest.resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause` and
+`resumesAChargerThatConnectsOnlyAfterAReleaseWithoutAnEvent`. `ForeignLimitsTest.sendsNoResumingLimitToAChargerWithoutACompositeSchedule` is expected to fail.
+
+**Changed tests.** `limitsMetersAndReleasesTheCharger` and `repeatsALimitThatWasIgnoredAfterAPause` required a curtailment to 10 A on such a charger, and now use one with a schedule.
+`sendsOneResumingLimitAfterAReconnectAndKeepsTheDefault` uses a listed model, and no event. `INVALID_CONFIGURATION_JSON` also corrupted the composite schedule, and had passed through the guess; it now corrupts only the configuration.

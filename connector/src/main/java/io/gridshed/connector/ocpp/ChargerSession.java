@@ -132,6 +132,9 @@ public final class ChargerSession {
         recordResolvedReports(nowMillis);
         reconciler.advanceTime(nowMillis);
         if (isRemoved) {
+            if (!deferredResults.isEmpty()) {
+                reconciler.recordDelayedState();
+            }
             if (reconciler.isReleased() || runtime.getMonotonicMillis() >= removalDeadlineMillis) {
                 closeSession();
             } else if (calls.isIdle() && !reconciler.trySendDirective(nowMillis)) {

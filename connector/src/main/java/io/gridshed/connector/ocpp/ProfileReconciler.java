@@ -54,6 +54,7 @@ final class ProfileReconciler {
     private boolean isAwaitingTransaction;
 
     private boolean hasWritten;
+    private boolean isStateDelayed;
     private boolean hasClearedUnknownProfile;
     private boolean isPauseInherited;
     private boolean isRemoved;
@@ -104,11 +105,18 @@ final class ProfileReconciler {
         forgetProfile(nowMillis);
     }
 
+    /** Records that a removed charger's state waits behind a sample that is never acknowledged. */
+    void recordDelayedState() {
+        isStateDelayed = true;
+    }
+
     /** Returns whether the charger has accepted a clear, and is not suspended by an earlier profile. */
     boolean isReleased() {
         return accepted != null
                 && accepted.profile() == null
-                && !(outlet.isSuspended() && resumeTracker.mayHavePaused() && !foreignLimits.isScheduleMissing());
+                && !(outlet.isSuspended()
+                        && resumeTracker.mayHavePaused()
+                        && (!foreignLimits.isScheduleMissing() || needsBlindResume()));
     }
 
     boolean isCurtailable(long nowMillis) {
@@ -211,14 +219,14 @@ final class ProfileReconciler {
         int minWatts = context.settings().getMinChargingWatts();
         int limitWatts = Math.min(
                 Math.max(device.getProfile().ratedWatts(), minWatts),
-                isPauseUnqualified() ? minWatts : foreignLimits.findAllowedWatts(nowMillis, endMillis));
+                needsBlindResume() ? minWatts : foreignLimits.findAllowedWatts(nowMillis, endMillis));
         ChargingProfile planned = accepted.planned();
         if (planned != null && planned.isActiveAt(nowMillis)) {
             limitWatts = Math.min(limitWatts, planned.limitWatts());
             endMillis = Math.min(endMillis, planned.endMillis());
         }
         resumeTracker.recordAttempt(endMillis);
-        if (limitWatts < minWatts || mayReplaceProfile()) {
+        if (limitWatts < minWatts || (mayReplaceProfile() && !needsBlindResume())) {
             return false;
         }
         resumeAttempt = new ResumeAttempt(accepted.directive(), endMillis);
@@ -271,13 +279,13 @@ final class ProfileReconciler {
     }
 
     /**
-     * Returns whether a charger without a schedule had a profile that the present settings would not give it. Nobody vouches that it
-     * resumes by itself, and the minimum current can exceed only a default of 0 A.
+     * Returns whether a charger without a schedule may be suspended by a pause of the connector. That looks like a default of 0 A,
+     * which is the only limit that the minimum current can exceed, and only until the charger reports that it charges.
      */
-    private boolean isPauseUnqualified() {
-        return hasClearedUnknownProfile
-                && foreignLimits.isScheduleMissing()
-                && !planner.needsOnlyPauses(/* directive= */ null, setup.getModel());
+    private boolean needsBlindResume() {
+        return foreignLimits.isScheduleMissing()
+                && !isStateDelayed
+                && (hasClearedUnknownProfile || planner.needsOnlyPauses(/* directive= */ null, setup.getModel()));
     }
 
     private boolean mayReplaceProfile() {

@@ -178,7 +178,12 @@ class ChargerQuirkTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, IGNORES_WATT_LIMITS", "1, IGNORES_WATT_LIMITS", "1, IGNORES_FIRST_LIMIT_AFTER_PAUSE"})
+    @CsvSource({
+        "0, IGNORES_WATT_LIMITS",
+        "1, IGNORES_WATT_LIMITS",
+        "0, NO_COMPOSITE_SCHEDULE",
+        "1, IGNORES_FIRST_LIMIT_AFTER_PAUSE"
+    })
     void holdsTheResumingLimitUntilTheChargerCharges(int delaySeconds, ChargerQuirk quirk) {
         ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.SLOW_CONTROL_LOOP, quirk};
         fixture.restartConnector(quirks);
@@ -196,7 +201,7 @@ class ChargerQuirkTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAChargerThatReconnectsAfterItsRelease(boolean isConnectorRestarted) {
-        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED};
+        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE};
         fixture.restartConnector(quirks);
         TestCharger charger = fixture.connectCharger(quirks);
         charger.sendCurtailment(0, 600);
@@ -215,17 +220,18 @@ class ChargerQuirkTest {
     }
 
     /** After a move or a rebuild, the release names no event. */
-    @Test
-    void resumesAChargerThatConnectsOnlyAfterAReleaseWithoutAnEvent() {
-        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
-        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED);
+    @ParameterizedTest
+    @EnumSource(names = {"IGNORES_WATT_LIMITS", "NO_COMPOSITE_SCHEDULE"})
+    void resumesAChargerThatConnectsOnlyAfterAReleaseWithoutAnEvent(ChargerQuirk quirk) {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED, quirk);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED, quirk);
         charger.sendCurtailment(0, 60);
         charger.closeConnection();
         fixture.advanceSeconds(120);
         assertThat(charger.readPowerWatts()).isZero();
 
         charger.device.setDirective(Directive.createRelease(new SequenceNumber(2, 1), ""));
-        fixture.restartConnector();
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED, quirk);
         charger.openConnection();
         fixture.advanceSeconds(30);
 
@@ -250,10 +256,11 @@ class ChargerQuirkTest {
         assertThat(charger.listSentLimits()).containsExactly(0, MIN_WATTS);
     }
 
-    @Test
-    void resumesARemovedChargerBeforeItsConnectionCloses() {
-        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
-        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED);
+    @ParameterizedTest
+    @EnumSource(names = {"IGNORES_WATT_LIMITS", "NO_COMPOSITE_SCHEDULE"})
+    void resumesARemovedChargerBeforeItsConnectionCloses(ChargerQuirk quirk) {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED, quirk);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED, quirk);
         charger.sendCurtailment(0, 600);
 
         charger.device.removeDevice();

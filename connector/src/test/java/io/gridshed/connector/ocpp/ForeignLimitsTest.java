@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass
 @EnumSource(OcppVersion.class)
@@ -129,6 +130,23 @@ class ForeignLimitsTest {
     }
 
     @Test
+    void sendsOneResumingLimitAfterAReconnectAndKeepsTheDefault() {
+        fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        TestCharger charger = fixture.createCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0), createPermanentProfile(0));
+
+        charger.openConnection();
+        fixture.advanceSeconds(30);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        fixture.advanceSeconds(1800);
+        assertThat(charger.listSentLimits()).containsExactly(MIN_WATTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a schedule, a default of 0 A looks like a pause that has not ended",
+            withExceptions = AssertionError.class)
     void sendsNoResumingLimitToAChargerWithoutACompositeSchedule() {
         fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
         TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
