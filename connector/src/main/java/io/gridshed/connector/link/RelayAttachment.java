@@ -20,6 +20,7 @@ import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.Uplink;
+import org.jspecify.annotations.Nullable;
 
 /** Relays the messages of a device that follows the device protocol. */
 final class RelayAttachment extends Attachment {
@@ -35,10 +36,32 @@ final class RelayAttachment extends Attachment {
     private static final SyncReply UNAVAILABLE = new SyncReply.Unavailable(1000);
 
     /**
-     * A device reconnects after three failed syncs. One per keepalive interval keeps it connected through a minute's outage,
+     * A device reconnects after three failed syncs. One per keepalive interval keeps it connected through a minute's outage or overload,
      * so that a release reaches it by push, and not after the TLS handshakes of the whole fleet.
      */
-    private static final SyncReply CELL_DOWN = new SyncReply.Unavailable(25_000);
+    private static final SyncReply POSTPONED = new SyncReply.Unavailable(25_000);
+
+    /** Before a device's timeout of 3 s, and after this process has noticed that it is cut off. */
+    private static final int LATE_SYNC_MILLIS = 2300;
+
+    /** Gets one reply. */
+    private static final class RelayedSync {
+        final Uplink.Sync message;
+        private final MqttBackend.ReplySender replies;
+        private boolean isAnswered;
+
+        RelayedSync(Uplink.Sync message, MqttBackend.ReplySender replies) {
+            this.message = message;
+            this.replies = replies;
+        }
+
+        void sendReply(SyncReply reply, long writeDeadlineNanos) {
+            if (!isAnswered) {
+                isAnswered = true;
+                replies.sendReply(new Downlink.SyncResponse(message.requestId(), reply), writeDeadlineNanos);
+            }
+        }
+    }
 
     /** @param nodeList the connector's processes that the device may use */
     record Endpoint(DeviceLink connections, int deviceIndex, NodeList nodeList) {}
@@ -47,6 +70,7 @@ final class RelayAttachment extends Attachment {
     private final Runnable refusalListener;
     private SequenceNumber appliedSequenceNumber = SequenceNumber.ZERO;
     private long syncMillis;
+    private @Nullable RelayedSync newestSync;
 
     RelayAttachment(
             DeviceProfile profile,
@@ -64,14 +88,10 @@ final class RelayAttachment extends Attachment {
         switch (message) {
             case Uplink.Sync sync -> {
                 syncMillis = context.thread().getNowMillis();
-                if (getCell().isDown()) {
-                    replies.sendReply(
-                            new Downlink.SyncResponse(sync.requestId(), CELL_DOWN), getDefaultWriteDeadlineNanos());
-                    // A live node still records an opt-out.
-                    relaySync(sync, (_, _) -> {}, syncMillis);
-                } else {
-                    relaySync(sync, replies, syncMillis + MAX_SYNC_RETRY_MILLIS);
-                }
+                newestSync = new RelayedSync(sync, replies);
+                // Even while the cell is down, a live node records an opt-out.
+                relaySync(newestSync, syncMillis + MAX_SYNC_RETRY_MILLIS);
+                postponeSyncIfLate(syncMillis);
             }
             case Uplink.PushResponse response ->
                 sendStatus(recordStatus(response.confirmation().status()));
@@ -91,6 +111,7 @@ final class RelayAttachment extends Attachment {
 
     @Override
     void advanceTime(long nowMillis) {
+        postponeSyncIfLate(nowMillis);
         if (nowMillis - syncMillis < SESSION_TIMEOUT_MILLIS) {
             super.advanceTime(nowMillis);
         } else {
@@ -131,8 +152,19 @@ final class RelayAttachment extends Attachment {
         }
     }
 
-    private void relaySync(Uplink.Sync sync, MqttBackend.ReplySender replies, long retryDeadlineMillis) {
-        SyncRequest request = sync.request();
+    /** Another process would use the same nodes. Only the devices of one that may be cut off should leave it. */
+    private void postponeSyncIfLate(long nowMillis) {
+        if (newestSync != null
+                && (getCell().isDown()
+                        || (nowMillis - syncMillis >= LATE_SYNC_MILLIS
+                                && getCell().getServingNodeCount() > 0))) {
+            newestSync.sendReply(POSTPONED, getDefaultWriteDeadlineNanos());
+            newestSync = null;
+        }
+    }
+
+    private void relaySync(RelayedSync sync, long retryDeadlineMillis) {
+        SyncRequest request = sync.message.request();
         LinkStatus.Builder status = recordStatus(request.status());
         var _ = syncWithPrimary(
                         LinkRequest.Kind.URGENT,
@@ -146,15 +178,11 @@ final class RelayAttachment extends Attachment {
                     long writeByMillis = current.getCommand().getWriteByMs() + MAX_TRANSIT_MILLIS;
                     if (response.hasCurrent()
                             && context.thread().getNowMillis() + MIN_WRITE_MARGIN_MILLIS < writeByMillis) {
-                        replies.sendReply(
-                                new Downlink.SyncResponse(sync.requestId(), createReply(request, current)),
-                                writeByMillis * 1_000_000);
+                        sync.sendReply(createReply(request, current), writeByMillis * 1_000_000);
                     } else if (context.thread().getNowMillis() < retryDeadlineMillis && !isEnded()) {
-                        relaySync(sync, replies, retryDeadlineMillis);
+                        relaySync(sync, retryDeadlineMillis);
                     } else {
-                        replies.sendReply(
-                                new Downlink.SyncResponse(sync.requestId(), UNAVAILABLE),
-                                getDefaultWriteDeadlineNanos());
+                        sync.sendReply(UNAVAILABLE, getDefaultWriteDeadlineNanos());
                     }
                 });
     }

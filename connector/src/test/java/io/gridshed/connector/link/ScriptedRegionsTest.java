@@ -85,7 +85,7 @@ class ScriptedRegionsTest implements TimeSource, LinkTransport, DeviceListener {
     @Test
     void answersARelayedSyncWithUnavailableWithoutAMajority() {
         assertThat(relaySyncInOutage(/* isNoticed= */ false))
-                .containsExactly(new Downlink.SyncResponse(7, new SyncReply.Unavailable(1000)));
+                .containsExactly(new Downlink.SyncResponse(7, new SyncReply.Unavailable(25_000)));
     }
 
     @ParameterizedTest
@@ -114,7 +114,9 @@ class ScriptedRegionsTest implements TimeSource, LinkTransport, DeviceListener {
         List<Downlink> replies = new ArrayList<>();
 
         backend.submitUplink(login.findIdentity(), new Uplink.Sync(7, request), null, (reply, _) -> replies.add(reply));
-        runFor(10_000);
+        runFor(2900);
+        assertThat(replies).hasSize(otherReadiness == Readiness.NOT_READY || !isNoticed ? 1 : 0);
+        runFor(7100);
         return replies;
     }
 
