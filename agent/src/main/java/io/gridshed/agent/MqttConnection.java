@@ -29,6 +29,10 @@ final class MqttConnection implements Transport {
     private static final int SYNC_TIMEOUT_MILLIS = 3_000;
 
     private static final int MAX_FAILED_ATTEMPT_COUNT = 3;
+
+    /** A refusal with such a delay means that no other node would answer either, and is no reason for a handshake. */
+    private static final int MIN_POSTPONEMENT_MILLIS = 10_000;
+
     private static final int INITIAL_BACKOFF_MILLIS = 500;
     private static final int MAX_BACKOFF_EXPONENT = 6;
 
@@ -210,7 +214,7 @@ final class MqttConnection implements Transport {
                 reconnectWithBackoff(nowMillis);
             }
             case SyncReply.Unavailable unavailable -> {
-                if (recordFailure()) {
+                if (unavailable.retryAfterMillis() < MIN_POSTPONEMENT_MILLIS && recordFailure()) {
                     reconnectToNextNode(nowMillis);
                 } else {
                     long delayMillis = Math.max(unavailable.retryAfterMillis(), INITIAL_BACKOFF_MILLIS);

@@ -64,6 +64,16 @@ class MqttFallbackTest extends AgentTestBase {
     }
 
     @Test
+    void staysConnectedWhileItsSyncsArePostponed() {
+        connectOverMqtt();
+        region.getNode(0).isAvailable = false;
+        region.getNode(0).retryAfterMillis = 25_000;
+
+        assertThat(network.runUntil(() -> !region.getNode(0).equals(home.mqttNode), 200_000))
+                .isEqualTo(200_000);
+    }
+
+    @Test
     void reconnectsAfterTheConnectionIsClosed() {
         connectOverMqtt();
         region.setCurtailment();

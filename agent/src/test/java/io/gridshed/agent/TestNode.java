@@ -31,6 +31,7 @@ final class TestNode {
     final List<MessageKind> receivedKinds = new ArrayList<>();
     boolean isUp = true;
     boolean isAvailable = true;
+    int retryAfterMillis = 500;
     boolean isPrimary;
     boolean issuesTokens;
     int lostBacklogCount;
@@ -167,7 +168,7 @@ final class TestNode {
             return new SyncReply.Redirect(region.redirectTarget);
         }
         if (!isAvailable) {
-            return new SyncReply.Unavailable(500);
+            return new SyncReply.Unavailable(retryAfterMillis);
         }
         NodeList nodeList = request.nodeListVersion() == region.nodeList.getVersion() ? null : region.nodeList;
         return isPrimary

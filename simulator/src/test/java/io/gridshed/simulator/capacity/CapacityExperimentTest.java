@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All durations and rates are those of simulated time. */
 class CapacityExperimentTest {
@@ -84,6 +85,26 @@ class CapacityExperimentTest {
 
         assertThat(figures.get("cancel_p95_s")).isLessThan(5);
         assertThat(figures.get("returned_datagrams_per_s")).isLessThan(1.3 * figures.get("idle_datagrams_per_s"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Barriers share a full link with devices", withExceptions = AssertionError.class)
+    void releasesEveryDeviceAfterTheLossOfAZoneOnSlowLinks() {
+        Map<String, Double> figures = runExperiment(
+                CapacityExperiment.ZONE_LOSS,
+                Map.of(
+                        "device_count",
+                        3_420_000,
+                        "scale",
+                        800,
+                        "node_count",
+                        9,
+                        "zone_count",
+                        3,
+                        "link_packets_per_s",
+                        60_000));
+
+        assertThat(figures.get("cancel_max_s")).isLessThan(60);
     }
 
     @Test
