@@ -10,12 +10,26 @@ Three documented procedures lost acknowledged data with exit status 0. A restore
 2. **A history that replaces another deletes none of its objects, and needs none.**
 3. **The only copy of readings goes only to the marked location, and one list names those objects.**
 4. **No run is approved while billing may have a run that the ledger lacks.**
+5. **An interrupted restore changes nothing that the next one reads.** A region's two logs are replaced together or not at all. `InterruptedRestoreTest` fails each write in turn.
+6. **An accepted loss covers exactly the chunks that were lost.** Every other chunk is still verified, copied and repaired. `FileArchiveTest` compares that with a model.
 
 ## The order
 
 A snapshot has the last position that its replica saw in the archive, and the fingerprints of the entries after it. If the archive ends at one of those, the snapshot is that archive with less lag.
 Every rule of [the archive](archive.md#invariants) then holds for it, so each log can come from either source, and a single site can be restored. If the archive ends earlier, it is an old copy.
 Time decides only between histories whose positions prove nothing, and if time and index disagree, the operator decides.
+
+## Options for replacing two logs
+
+| Option | Outcome |
+|---|---|
+| Control first | Its new generation hides its truncation, so the next restore keeps readings of discarded devices |
+| Readings first if control has discarded records | Built. A missing tail discards none. After a repair of the control log, the readings stayed truncated |
+| Readings first, and void while their `prerequisite_index` exceeds the control log's end | By reasoning: a repaired tail can reach that index |
+| Control first, and void until the readings follow | By reasoning: its record takes the sequence of a missing one, which then cannot be copied back |
+| Readings first, and void until the control log has their `prerequisite_generation` | Chosen. The control log's record is the commit |
+
+By reading, one case remains: if the readings record of a completed lossy restore is itself damaged before the next snapshot, a second lossy restore falls back to the records that the first had discarded.
 
 ## Options for the location
 

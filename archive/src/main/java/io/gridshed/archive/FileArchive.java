@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,8 @@ public final class FileArchive {
     /** Beside the files, so that a copy of their directory has it too. */
     private static final String MARKER_KEY = "/partitions/marker";
 
+    private static final String LOSS_SUFFIX = ".lost";
+
     /** Holds two chunks of each file that a result with a look-back of 45 days reads. */
     private static final long CACHE_BYTES = 64L << 20;
 
@@ -47,6 +50,14 @@ public final class FileArchive {
 
     /** @param key decrypts the file, and determines its name in {@code directory} */
     public record StoredFile(String directory, ByteString key, long sizeBytes) {}
+
+    /** @param lossKey names the object that records its acceptance. It is in the file's directory, and expires with it. */
+    public record Damage(String lossKey, String detail, boolean isAccepted) {}
+
+    @FunctionalInterface
+    private interface ChunkTask {
+        void processChunk(String key) throws IOException;
+    }
 
     /** @param secrets the deployment's backup secrets, oldest first */
     public FileArchive(ObjectStore store, List<byte[]> secrets, String site) {
@@ -92,25 +103,21 @@ public final class FileArchive {
 
     /** Returns whether every chunk exists. It reads none. */
     public boolean containsFile(StoredFile file) throws IOException {
-        String directory = site + "/" + file.directory;
-        Set<String> keys =
-                new HashSet<>(Lists.transform(store.listNames(directory, ""), name -> directory + "/" + name));
-        return keys.containsAll(listKeys(file));
+        return listDirectoryKeys(file).containsAll(listKeys(file));
     }
 
-    /** Authenticates each chunk, and passes its object to {@code consumer}. */
-    public void exportFile(StoredFile file, BiConsumer<String, byte[]> consumer) throws IOException {
-        for (String key : listKeys(file)) {
+    /** Passes the object of each authentic chunk to {@code consumer}, and returns the other chunks. */
+    public List<Damage> exportFile(StoredFile file, BiConsumer<String, byte[]> consumer) throws IOException {
+        return processChunks(file, key -> {
             Optional<byte[]> object = store.readObject(key);
             createCipher(file).readObject(_ -> object, key);
             consumer.accept(key, object.orElseThrow());
-        }
+        });
     }
 
-    /** Replaces each missing or corrupt chunk with that of {@code source}. */
-    public void repairFile(StoredFile file, ObjectReader source) throws IOException {
-        boolean hasReplacedChunk = false;
-        for (String key : listKeys(file)) {
+    /** Replaces each missing or corrupt chunk with that of {@code source}, and returns those that it lacks too. */
+    public List<Damage> repairFile(StoredFile file, ObjectReader source) throws IOException {
+        return processChunks(file, key -> {
             try {
                 readChunk(file, key);
             } catch (DamagedArchiveException e) {
@@ -121,21 +128,19 @@ public final class FileArchive {
                 byte[] content = createCipher(file).readObject(_ -> object, key);
                 store.deleteObject(key);
                 createChunk(file, key, content);
-                hasReplacedChunk = true;
             }
-        }
-        if (hasReplacedChunk) {
-            store.deleteObject(formatLossKey(file));
-        }
+        });
     }
 
-    /** Records at this location that the operator has accepted the loss of {@code file}, until {@link #repairFile} repairs it. */
-    public void acceptLoss(StoredFile file) throws IOException {
-        store.createObject(formatLossKey(file), "The loss of this file was accepted.\n".getBytes(UTF_8));
+    /** Describes a file whose chunks are authentic, and whose content was already corrupt at its upload. */
+    public Damage describeCorruptContent(StoredFile file, String detail) throws IOException {
+        String lossKey = formatKey(file, 0) + ".content" + LOSS_SUFFIX;
+        return new Damage(lossKey, detail, store.readObject(lossKey).isPresent());
     }
 
-    public boolean isLossAccepted(StoredFile file) throws IOException {
-        return store.readObject(formatLossKey(file)).isPresent();
+    /** Records at this location that the operator has accepted {@code damage}, until an export or a repair reads its chunk. */
+    public void acceptLoss(Damage damage) throws IOException {
+        store.createObject(damage.lossKey, "This loss was accepted.\n".getBytes(UTF_8));
     }
 
     /** Returns whether this location is the one for the site's files. An empty directory, as of a missing mount, is not. */
@@ -156,6 +161,29 @@ public final class FileArchive {
         for (String name : store.listNames(site + "/" + directory, "")) {
             store.deleteObject(site + "/" + directory + "/" + name);
         }
+    }
+
+    /** Runs {@code task} for every chunk, also after a damaged one. A readable chunk's loss is no longer accepted. */
+    private List<Damage> processChunks(StoredFile file, ChunkTask task) throws IOException {
+        Set<String> storedKeys = listDirectoryKeys(file);
+        List<Damage> damages = new ArrayList<>();
+        for (String key : listKeys(file)) {
+            String lossKey = key + LOSS_SUFFIX;
+            try {
+                task.processChunk(key);
+                if (storedKeys.contains(lossKey)) {
+                    store.deleteObject(lossKey);
+                }
+            } catch (DamagedArchiveException e) {
+                damages.add(new Damage(lossKey, String.valueOf(e.getMessage()), storedKeys.contains(lossKey)));
+            }
+        }
+        return damages;
+    }
+
+    private Set<String> listDirectoryKeys(StoredFile file) throws IOException {
+        String directory = site + "/" + file.directory;
+        return new HashSet<>(Lists.transform(store.listNames(directory, ""), name -> directory + "/" + name));
     }
 
     private void createChunk(StoredFile file, String key, byte[] content) throws IOException {
@@ -189,11 +217,6 @@ public final class FileArchive {
 
     private ArchiveCipher createCipher(StoredFile file) {
         return new ArchiveCipher(List.of(file.key.toByteArray()), site);
-    }
-
-    /** In the file's directory, so that {@link #deleteDirectory} deletes it too. */
-    private String formatLossKey(StoredFile file) {
-        return formatKey(file, 0) + ".lost";
     }
 
     private String formatKey(StoredFile file, long offset) {

@@ -38,27 +38,49 @@ public final class LogRestorer {
 
     private final LogArchive archive;
     private final LogArchive.End end;
+    /** Before {@link #end} if interrupted restores wrote the last records. */
+    private final LogArchive.End committedEnd;
     /** The chunks that this restore has authenticated. A generation shares no others with its predecessors. */
     private final Set<String> intactChunkNames = new HashSet<>();
 
-    /** Before {@link #end} if records were discarded. */
+    /** Before {@link #committedEnd} if records were discarded. */
     private LogArchive.End replayEnd;
 
     private boolean hasReplayed;
     private String writer = WRITER;
+    private int prerequisiteGeneration;
+    private long prerequisiteIndex;
 
     /** The arguments with which every replica of a restored log is created. */
     public record RestoredLog(long term, long lastIndex, Path snapshotDirectory) {}
 
-    private LogRestorer(LogArchive archive, LogArchive.End end) {
+    private LogRestorer(LogArchive archive, LogArchive.End end, LogArchive.End committedEnd) {
         this.archive = archive;
         this.end = end;
-        replayEnd = end;
+        this.committedEnd = committedEnd;
+        replayEnd = committedEnd;
     }
 
     /** Reads the archive's end, to which all other methods refer. */
     public static LogRestorer openArchive(LogArchive archive) throws IOException {
-        return new LogRestorer(archive, archive.findEnd(ArchiveHead.getDefaultInstance()));
+        LogArchive.End end = archive.findEnd(ArchiveHead.getDefaultInstance());
+        return new LogRestorer(archive, end, end);
+    }
+
+    /** Opens a log that refers to {@code prerequisite}, without the last records of restores that stopped before they replaced that log. */
+    public static LogRestorer openArchive(LogArchive archive, LogArchive prerequisite) throws IOException {
+        LogArchive.End end = archive.findEnd(ArchiveHead.getDefaultInstance());
+        LogArchive.End committedEnd = end;
+        while (committedEnd.head().getWriter().equals(WRITER)
+                && archive.readRecord(committedEnd.head().getSequence()).getPrerequisiteGeneration()
+                        > prerequisite
+                                .findEnd(ArchiveHead.getDefaultInstance())
+                                .head()
+                                .getGeneration()) {
+            long sequence = committedEnd.head().getSequence();
+            committedEnd = new LogArchive.End(archive.findHeadBefore(sequence), sequence - 1);
+        }
+        return new LogRestorer(archive, end, committedEnd);
     }
 
     /** Returns the head of the last record that a replay uses. */
@@ -72,7 +94,7 @@ public final class LogRestorer {
     }
 
     public boolean hasDiscardedRecords() {
-        return !replayEnd.equals(end);
+        return !replayEnd.equals(committedEnd);
     }
 
     /** Makes a replay end before the first damaged object that it would need. It deletes nothing. */
@@ -116,7 +138,7 @@ public final class LogRestorer {
 
     /** Returns the last head that precedes the snapshots of backups at the end. Its sequence is 0 if there is none. */
     public ArchiveHead findHeadBeforeBackups() throws IOException {
-        ArchiveHead head = end.head();
+        ArchiveHead head = committedEnd.head();
         while (head.getWriter().equals(BACKUP_WRITER)) {
             head = archive.findHeadBefore(head.getSequence());
         }
@@ -125,8 +147,8 @@ public final class LogRestorer {
 
     /** Returns the key of the first record whose entries can refer to the prerequisite log beyond {@code prerequisiteIndex}. */
     public String findFirstRecordBeyond(long prerequisiteIndex) throws IOException {
-        long sequence = end.head().getSequence();
-        ArchiveHead head = end.head();
+        long sequence = committedEnd.head().getSequence();
+        ArchiveHead head = committedEnd.head();
         while (head.getPrerequisiteIndex() > prerequisiteIndex) {
             sequence = head.getSequence();
             head = archive.findHeadBefore(sequence);
@@ -137,6 +159,12 @@ public final class LogRestorer {
     /** Makes {@link #startGeneration} record that its snapshot is that of a backup. */
     public void markBackupSource() {
         writer = BACKUP_WRITER;
+    }
+
+    /** Makes the record of {@link #startGeneration} count only once {@code prerequisite} has started its generation, at {@code lastIndex}. */
+    public void deferCommit(LogRestorer prerequisite, long lastIndex) {
+        prerequisiteIndex = lastIndex;
+        prerequisiteGeneration = prerequisite.getNextGeneration();
     }
 
     /** Reads and authenticates every object that a restore needs. */
@@ -157,7 +185,7 @@ public final class LogRestorer {
 
     /** Returns the last index of the restored log. No entry has it, so the restore may use it for a change of its own. */
     public long getRestoredIndex() {
-        return end.head().getPosition().getIndex() + 1;
+        return committedEnd.head().getPosition().getIndex() + 1;
     }
 
     /**
@@ -167,14 +195,17 @@ public final class LogRestorer {
      */
     public RestoredLog startGeneration(Path directory, long lastIndex, long nowMillis) throws IOException {
         long sequence = end.lastSequence() + 1;
-        ArchiveRecord.Builder record = ArchiveRecord.newBuilder();
+        ArchiveRecord.Builder record = ArchiveRecord.newBuilder().setPrerequisiteGeneration(prerequisiteGeneration);
         record.getHeadBuilder()
                 .setSequence(sequence)
                 .setSnapshotSequence(sequence)
                 .setOriginSequence(
-                        hasReplayed && !hasDiscardedRecords() ? end.head().getOriginSequence() : sequence)
-                .setGeneration(end.head().getGeneration() + 1)
+                        hasReplayed && !hasDiscardedRecords()
+                                ? committedEnd.head().getOriginSequence()
+                                : sequence)
+                .setGeneration(getNextGeneration())
                 .setPosition(LogTail.createPosition(lastIndex))
+                .setPrerequisiteIndex(prerequisiteIndex)
                 .setTimeMillis(nowMillis)
                 .setSnapshotMillis(nowMillis)
                 .setWriter(writer);
@@ -190,6 +221,10 @@ public final class LogRestorer {
         }
         RecordingStateMachine.writePositionFile(directory, LogTail.createSnapshot(lastIndex));
         return new RestoredLog(LogArchive.computeFirstTerm(record.getHead().getGeneration()), lastIndex, directory);
+    }
+
+    private int getNextGeneration() {
+        return end.head().getGeneration() + 1;
     }
 
     private void discardRecordsFrom(long sequence) throws IOException {

@@ -51,7 +51,7 @@ record ArchiveVerifier(OldReadingsArchive location) {
     }
 
     private LogRestorer openLog(String site, LogKind log) throws IOException {
-        return LogRestorer.openArchive(location.archive().openLog(site, log));
+        return location.archive().openRestorer(site, log);
     }
 
     private static ArchiveStatus.Log addFailure(ArchiveStatus.Log log, ArchiveStatus.State state, IOException cause) {

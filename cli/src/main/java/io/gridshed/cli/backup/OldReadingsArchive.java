@@ -43,7 +43,7 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
 
     /** Replays the region's archived readings log, as a restore would. */
     OldReadings listOldReadings(String region) throws IOException {
-        LogRestorer log = LogRestorer.openArchive(archive.openLog(region, LogKind.READINGS));
+        LogRestorer log = archive.openRestorer(region, LogKind.READINGS);
         try (var staging = new StagingDirectory(Files.createTempDirectory(cluster.resolvePath(""), "replay-staging"))) {
             return staging.callWithReadings(archive.config().readingIntervalS(), readings -> {
                 log.replayArchive(readings, staging.createDirectory());
@@ -58,40 +58,49 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
      */
     List<String> repairFiles(String region, OldReadings oldReadings, ObjectReader source) throws IOException {
         FileArchive files = archive.openFiles(region);
-        var segments =
-                new ArchivedSegments(files, new ReadingGrid(archive.config().readingIntervalS()));
         List<String> defects = new ArrayList<>();
         for (FileArchive.StoredFile file : oldReadings.files()) {
-            try {
-                files.repairFile(file, source);
-                segments.verifyBlocks(file);
-            } catch (DamagedArchiveException e) {
-                if (!reportAcceptedLoss(files, file, e)) {
-                    defects.add(e.getMessage());
-                }
-            }
+            findUnacceptedDefect(repairFile(files, file, source)).ifPresent(defects::add);
         }
         return defects;
     }
 
-    /** Excludes the files that are unreadable now from the defects of later verifications and backups. */
+    /** Excludes the chunks that are unreadable now from the defects of later verifications and backups. */
     void acceptLosses(String region, OldReadings oldReadings) throws IOException {
+        FileArchive files = archive.openFiles(region);
         for (FileArchive.StoredFile file : oldReadings.files()) {
-            if (!repairFiles(region, new OldReadings(List.of(file), oldReadings.isArchiveMarked()), NO_SOURCE)
-                    .isEmpty()) {
-                archive.openFiles(region).acceptLoss(file);
+            for (FileArchive.Damage damage : repairFile(files, file, NO_SOURCE)) {
+                files.acceptLoss(damage);
             }
         }
     }
 
-    /** Returns whether the loss of {@code file} was accepted, and prints {@code damage} if so. */
-    private boolean reportAcceptedLoss(FileArchive files, FileArchive.StoredFile file, DamagedArchiveException damage)
+    private List<FileArchive.Damage> repairFile(FileArchive files, FileArchive.StoredFile file, ObjectReader source)
             throws IOException {
-        boolean isAccepted = files.isLossAccepted(file);
-        if (isAccepted) {
-            progress.println("Accepted loss of old readings: " + damage.getMessage());
+        List<FileArchive.Damage> damages = files.repairFile(file, source);
+        if (damages.isEmpty()) {
+            try {
+                new ArchivedSegments(files, new ReadingGrid(archive.config().readingIntervalS())).verifyBlocks(file);
+            } catch (DamagedArchiveException e) {
+                return List.of(files.describeCorruptContent(file, String.valueOf(e.getMessage())));
+            }
         }
-        return isAccepted;
+        return damages;
+    }
+
+    /** Prints the accepted part of one file's {@code damages}, and returns the first other one. */
+    private Optional<String> findUnacceptedDefect(List<FileArchive.Damage> damages) {
+        List<FileArchive.Damage> accepted =
+                damages.stream().filter(FileArchive.Damage::isAccepted).toList();
+        if (!accepted.isEmpty()) {
+            progress.printf(
+                    "Accepted loss of old readings in object_count=%d, first: %s%n",
+                    accepted.size(), accepted.getFirst().detail());
+        }
+        return damages.stream()
+                .filter(damage -> !damage.isAccepted())
+                .map(FileArchive.Damage::detail)
+                .findFirst();
     }
 
     /** As {@link #repairFiles}, from a backup. */
@@ -124,7 +133,7 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
         archive.openFiles(region).createMarker();
     }
 
-    /** Writes the objects, which stay encrypted, to the new {@code zipFile}. Returns the number of unreadable files whose loss was not accepted. */
+    /** Writes the objects, which stay encrypted, to the new {@code zipFile}. Returns the number of files with an unreadable chunk whose loss was not accepted. */
     int exportFiles(String region, OldReadings oldReadings, Path zipFile) throws IOException {
         progress.println("Reading the old readings of " + region);
         FileArchive files = archive.openFiles(region);
@@ -133,14 +142,12 @@ record OldReadingsArchive(ClusterDirectory cluster, ClusterArchive archive, Prin
             zip.setLevel(Deflater.NO_COMPRESSION);
             for (FileArchive.StoredFile file : oldReadings.files()) {
                 try {
-                    files.exportFile(file, (key, content) -> writeEntry(zip, key, content));
-                    missingCount--;
-                } catch (DamagedArchiveException e) {
-                    if (reportAcceptedLoss(files, file, e)) {
+                    Optional<String> defect = findUnacceptedDefect(
+                            files.exportFile(file, (key, content) -> writeEntry(zip, key, content)));
+                    if (defect.isEmpty()) {
                         missingCount--;
-                    } else {
-                        progress.println(e.getMessage());
                     }
+                    defect.ifPresent(progress::println);
                 } catch (IOException e) {
                     // Each further file would wait for its own timeout.
                     progress.println("Cannot read the archive: " + e.getMessage());

@@ -48,7 +48,6 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,36 +95,50 @@ final class SiteRestorer {
     static Map<String, OldReadings> restoreSites(
             ClusterDirectory cluster, RestoreSource source, Set<String> sites, boolean isDrill, PrintWriter progress)
             throws IOException, InterruptedException {
+        try (ObjectStore store = ArchiveLocations.openStore(cluster.readConfig(), cluster.getSecrets())) {
+            return restoreSites(cluster, source, sites, isDrill, progress, store, SILENCE_TIMEOUT);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    static Map<String, OldReadings> restoreSites(
+            ClusterDirectory cluster,
+            RestoreSource source,
+            Set<String> sites,
+            boolean isDrill,
+            PrintWriter progress,
+            ObjectStore store,
+            Duration silenceTimeout)
+            throws IOException, InterruptedException {
         try (var staging = new StagingDirectory(cluster.resolvePath("restore-staging"))) {
             var restorer = new SiteRestorer(cluster, source, isDrill, staging, progress);
-            restorer.createNodes(sites);
+            restorer.createNodes(sites, store, silenceTimeout);
             return restorer.oldReadings;
         }
     }
 
-    private void createNodes(Set<String> sites) throws IOException, InterruptedException {
+    private void createNodes(Set<String> sites, ObjectStore store, Duration silenceTimeout)
+            throws IOException, InterruptedException {
         Checks.checkInput(
                 !isDrill || sites.containsAll(config.getSiteNames()),
                 "--drill needs every site, because a restored site contacts the others");
         checkNodesAreGone(sites);
-        try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
-            openArchives(sites, new ClusterArchive(store, config, cluster.getSecrets()));
-            for (String region : Iterables.filter(config.getRegionNames(), sites::contains)) {
-                stageCell(region);
-            }
-            if (sites.contains(ClusterConfig.CENTER)) {
-                stageCenter(sites);
-            }
-            for (StagedLog staged : stagedLogs) {
-                createLogs(staged);
-            }
-            for (NodeConfig node : listNodes(sites)) {
-                Path nodeDirectory = cluster.getNodeDirectory(node.id());
-                MoreFiles.createParentDirectories(nodeDirectory);
-                Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
-            }
-            DurableFiles.syncPath(cluster.resolvePath("nodes"));
+        openArchives(sites, new ClusterArchive(store, config, cluster.getSecrets()), silenceTimeout);
+        for (String region : Iterables.filter(config.getRegionNames(), sites::contains)) {
+            stageCell(region);
         }
+        if (sites.contains(ClusterConfig.CENTER)) {
+            stageCenter(sites);
+        }
+        for (StagedLog staged : stagedLogs) {
+            createLogs(staged);
+        }
+        for (NodeConfig node : listNodes(sites)) {
+            Path nodeDirectory = cluster.getNodeDirectory(node.id());
+            MoreFiles.createParentDirectories(nodeDirectory);
+            Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
+        }
+        DurableFiles.syncPath(cluster.resolvePath("nodes"));
     }
 
     static void printNextSteps(Set<String> sites, PrintWriter output) {
@@ -151,13 +164,13 @@ final class SiteRestorer {
     }
 
     /** Refuses an archive that a running site still writes to, which may have other hosts than this configuration's. */
-    private void openArchives(Set<String> sites, ClusterArchive clusterArchive)
+    private void openArchives(Set<String> sites, ClusterArchive clusterArchive, Duration silenceTimeout)
             throws IOException, InterruptedException {
         long lastWriteMillis = 0;
         for (String site : sites) {
             for (LogKind log : clusterArchive.listLogs(site)) {
                 LogArchive archive = clusterArchive.openLog(site, log);
-                archives.put(site, log, LogRestorer.openArchive(archive));
+                archives.put(site, log, clusterArchive.openRestorer(site, log));
                 // Either the writer's clock or the store's can be behind.
                 lastWriteMillis = Longs.max(
                         lastWriteMillis,
@@ -167,9 +180,9 @@ final class SiteRestorer {
             }
         }
         Thread.sleep(Math.clamp(
-                lastWriteMillis + SILENCE_TIMEOUT.toMillis() - SystemTimeSource.INSTANCE.getEpochMillis(),
+                lastWriteMillis + silenceTimeout.toMillis() - SystemTimeSource.INSTANCE.getEpochMillis(),
                 0,
-                SILENCE_TIMEOUT.toMillis()));
+                silenceTimeout.toMillis()));
         for (Table.Cell<String, LogKind, LogRestorer> opened : archives.cellSet()) {
             if (opened.getValue().hasLaterRecords()) {
                 throw new InvalidInputException(
@@ -190,20 +203,15 @@ final class SiteRestorer {
         var control = new ControlStateMachine(state, staging.createStorage());
         long lastIndex = loadLog(region, LogKind.CONTROL, control);
         source.detachCell(region, state, lastIndex);
-        stageLog(region, LogKind.CONTROL, lastIndex, control);
         cells.put(region, state);
 
+        // The control log's record comes last, and commits both. Until then, a repeated restore has the same inputs.
+        getArchive(region, LogKind.READINGS).deferCommit(getArchive(region, LogKind.CONTROL), lastIndex);
         oldReadings.put(region, staging.callWithReadings(config.readingIntervalS(), readings -> {
             stageLog(region, LogKind.READINGS, loadLog(region, LogKind.READINGS, readings), readings);
             return readings.listOldReadings();
         }));
-        if (getArchive(region, LogKind.CONTROL).hasDiscardedRecords()) {
-            // The control log's new generation hides its truncation from a repeated restore, so the readings that refer
-            // to
-            // discarded entries must be replaced first. Otherwise control stays first, to persist the skipped result
-            // versions.
-            Collections.swap(stagedLogs, stagedLogs.size() - 2, stagedLogs.size() - 1);
-        }
+        stageLog(region, LogKind.CONTROL, lastIndex, control);
     }
 
     private void stageCenter(Set<String> restoredSites) throws IOException {

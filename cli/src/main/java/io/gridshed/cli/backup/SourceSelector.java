@@ -82,8 +82,7 @@ record SourceSelector(ClusterDirectory cluster, BackupSource backup, PrintWriter
             for (String site : config.getSiteNames()) {
                 if (sites.contains(site) || backup.lacksRegion(site)) {
                     for (LogKind log : archive.listLogs(site)) {
-                        ArchiveOrder order =
-                                backup.compareArchive(site, log, LogRestorer.openArchive(archive.openLog(site, log)));
+                        ArchiveOrder order = backup.compareArchive(site, log, archive.openRestorer(site, log));
                         if (order != ArchiveOrder.EMPTY || !backup.lacksRegion(site)) {
                             orders.put(formatLogName(site, log), order);
                         }

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.FileArchive;
 import io.gridshed.archive.LogArchive;
+import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.client.auth.Permission;
@@ -32,6 +33,13 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
 
     public LogArchive openLog(String site, LogKind log) {
         return new LogArchive(store, secrets.readArchiveSecrets(site), site, log.getLogName());
+    }
+
+    /** Opens the history that a restore of the log would use. */
+    public LogRestorer openRestorer(String site, LogKind log) throws IOException {
+        return log == LogKind.READINGS
+                ? LogRestorer.openArchive(openLog(site, log), openLog(site, LogKind.CONTROL))
+                : LogRestorer.openArchive(openLog(site, log));
     }
 
     public FileArchive openFiles(String region) {
