@@ -93,12 +93,11 @@ public final class PaymentService {
                 request.recheckFrom(), Instant.ofEpochMilli(endMillis).minus(DEFAULT_RECHECK_PERIOD));
         RunPeriod.Builder period =
                 RunPeriod.newBuilder().setEndMillis(endMillis).setRecheckStartMillis(recheckStart.toEpochMilli());
-        return getRun(commitRequest(
-                        caller,
-                        "start_payment_run",
-                        request,
-                        PaymentRequest.newBuilder().setStartRun(period))
-                .getPaymentRunNumber());
+        return reportRun(commitRequest(
+                caller,
+                "start_payment_run",
+                request,
+                PaymentRequest.newBuilder().setStartRun(period)));
     }
 
     public PaymentRun approveRun(Caller caller, long runNumber) {
@@ -106,14 +105,11 @@ public final class PaymentService {
     }
 
     PaymentRun approveRun(Caller caller, long runNumber, LostRuns lostRuns) {
-        return getRun(commitRequest(
-                        caller,
-                        "approve_payment_run",
-                        lostRuns == LostRuns.LOST_RUNS_UNSTATED ? runNumber : List.of(runNumber, lostRuns),
-                        PaymentRequest.newBuilder()
-                                .setApproveRunNumber(runNumber)
-                                .setLostRuns(lostRuns))
-                .getPaymentRunNumber());
+        return reportRun(commitRequest(
+                caller,
+                "approve_payment_run",
+                lostRuns == LostRuns.LOST_RUNS_UNSTATED ? runNumber : List.of(runNumber, lostRuns),
+                PaymentRequest.newBuilder().setApproveRunNumber(runNumber).setLostRuns(lostRuns)));
     }
 
     public PaymentRun getRun(long runNumber) {
@@ -176,6 +172,13 @@ public final class PaymentService {
                 lines.stream().mapToLong(HomeEarnings.Earning::amountCents).sum(),
                 lines,
                 newestRunApprovedAt);
+    }
+
+    /** Returns the run of {@code decision}, which the archive has before any cell gets its copy. */
+    private PaymentRun reportRun(Decision decision) {
+        PaymentRun run = getRun(decision.getPaymentRunNumber());
+        replica.protectDecision(decision).join();
+        return run;
     }
 
     private RunExport openExport(long runNumber, Set<PaymentRun.State> allowedStates) {

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. */
+/** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. One on a payment run goes to both. */
 record DecisionProtector(CenterReplica replica, RegionLinks links) {
     /** Together below the delay after which the CLI repeats a request at another node. */
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofMillis(150);
@@ -22,10 +22,12 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
 
     private void awaitProtection(DecisionCopy decision, Predicate<String> regionFilter) {
         var stored = new Signal(replica.getWaiter());
-        var _ = replica.awaitArchivedAsync(ArchiveScope.APPLIED_ENTRIES).thenRun(stored::notifyWaiter);
         try {
-            if (stored.awaitNotification(ARCHIVE_TIMEOUT)) {
-                return;
+            if (!DecisionCopies.isPaymentEvidence(decision.getDecision())) {
+                var _ = replica.awaitArchivedAsync(ArchiveScope.APPLIED_ENTRIES).thenRun(stored::notifyWaiter);
+                if (stored.awaitNotification(ARCHIVE_TIMEOUT)) {
+                    return;
+                }
             }
             for (RegionLink link : links.listLinks()) {
                 if (!regionFilter.test(link.getRegion())) {

@@ -86,6 +86,7 @@ final class TestCenter implements Closeable {
     final ClusterDirectory directory;
     final NodeContext context;
     CenterServices services;
+    CenterReplica replica;
 
     /** If positive, the center's clock is ahead by this much, and no region has checked it. */
     volatile long uncheckedOffsetMillis;
@@ -220,10 +221,15 @@ final class TestCenter implements Closeable {
 
     /** Returns the state that the archive has, which is unavailable from now on. */
     Path createBackup() throws IOException {
-        Path backup = Files.createTempDirectory(context.dataDirectory(), "backup");
-        leaderState.captureSnapshot().writeTo(backup);
+        Path backup = captureSnapshot();
         log.setArchiveAvailable(false);
         return backup;
+    }
+
+    Path captureSnapshot() throws IOException {
+        Path snapshot = Files.createTempDirectory(context.dataDirectory(), "backup");
+        leaderState.captureSnapshot().writeTo(snapshot);
+        return snapshot;
     }
 
     void awaitDecisionCopy() {
@@ -395,7 +401,7 @@ final class TestCenter implements Closeable {
         log = newLog;
         leaderState = stateMachine;
         leader = Closer.create();
-        var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), regionNames);
+        replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), regionNames);
         var links = new RegionLinks(context, TIMEOUT);
         leader.register(Reconciler.startReconciler(
                 context, context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);

@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,18 +31,23 @@ final class BillingDifference {
 
     private record Payee(String accountId, String homeId, String program) {}
 
-    /** @param postRestoreCents the part of {@code bookedCents} for events that no lost run can have paid */
-    private record Amounts(long bookedCents, long postRestoreCents, long billedCents) {
+    /**
+     * @param unbilledCents what the run books for {@link UnbilledSubjects}
+     * @param coveredCents what it books for the other events and seasons
+     * @param firstBookingCents the part of {@code coveredCents} that adjusts no earlier line
+     */
+    private record Amounts(long unbilledCents, long coveredCents, long firstBookingCents, long billedCents) {
         Amounts addAmounts(Amounts other) {
             return new Amounts(
-                    bookedCents + other.bookedCents,
-                    postRestoreCents + other.postRestoreCents,
+                    unbilledCents + other.unbilledCents,
+                    coveredCents + other.coveredCents,
+                    firstBookingCents + other.firstBookingCents,
                     billedCents + other.billedCents);
         }
 
-        /** Returns the part of the billed amount that the run does not explain, such as the pay for a lost event. */
+        /** Returns the part of the billed amount that the run does not explain, such as the pay for a lost event. Either may be negative. */
         long computeOverpaymentCents() {
-            return Math.max(0, billedCents - Math.max(0, bookedCents - postRestoreCents));
+            return Math.max(0, billedCents - coveredCents);
         }
     }
 
@@ -84,22 +88,31 @@ final class BillingDifference {
                     if (!rowIndexes.get(rowIndex)) {
                         rowIndexes.set(rowIndex);
                         amountsByPayee.merge(
-                                columns.readPayee(), new Amounts(0, 0, columns.amount.getLong()), Amounts::addAmounts);
+                                columns.readPayee(),
+                                new Amounts(0, 0, 0, columns.amount.getLong()),
+                                Amounts::addAmounts);
                     }
                 }
             }
         }
     }
 
-    /** @param postRestoreEventIds the events that started after the restore, which explain no billed amount */
-    void readRunLines(InputStream lines, Set<String> postRestoreEventIds) throws IOException {
+    void readRunLines(InputStream lines, UnbilledSubjects unbilled) throws IOException {
         try (CsvReader reader = CsvReader.openReader(lines, "run=" + runNumber, List.of("event_id", "amount_cents"))) {
             Column eventId = reader.getColumn("event_id");
+            Column season = reader.getColumn("season");
+            Column energy = reader.getColumn("energy_cents");
+            Column credit = reader.getColumn("credit_cents");
             var columns = new PayeeColumns(reader);
             while (reader.nextRow()) {
+                Payee payee = columns.readPayee();
                 long cents = columns.amount.getLong();
-                long postRestoreCents = postRestoreEventIds.contains(eventId.getOptionalText()) ? cents : 0;
-                amountsByPayee.merge(columns.readPayee(), new Amounts(cents, postRestoreCents, 0), Amounts::addAmounts);
+                amountsByPayee.merge(
+                        payee,
+                        unbilled.containsSubject(eventId.getOptionalText(), season.getOptionalText(), payee.program)
+                                ? new Amounts(cents, 0, 0, 0)
+                                : new Amounts(0, cents, cents == energy.getLong() + credit.getLong() ? cents : 0, 0),
+                        Amounts::addAmounts);
             }
         }
     }
@@ -110,6 +123,13 @@ final class BillingDifference {
                 rowIndexes.cardinality() == rowIndexes.length(),
                 "The exports lack payment_id=R%d-%d".formatted(number, rowIndexes.nextClearBit(0) + 1)));
         return List.copyOf(rowIndexesByRun.keySet());
+    }
+
+    /** Returns whether an overpayment would be larger if the lost runs had not covered an event that the ledger has never paid. */
+    boolean dependsOnBilledPeriod() {
+        return amountsByPayee.values().stream()
+                .anyMatch(amounts -> amounts.firstBookingCents > 0
+                        && amounts.billedCents > amounts.coveredCents - amounts.firstBookingCents);
     }
 
     long sumOverpaymentCents() {
@@ -124,7 +144,8 @@ final class BillingDifference {
         try (var csv = new CsvWriter(output, BILLING_COLUMNS)) {
             for (var entry : amountsByPayee.entrySet()) {
                 Amounts amounts = entry.getValue();
-                long cents = amounts.bookedCents
+                long cents = amounts.unbilledCents
+                        + amounts.coveredCents
                         - amounts.billedCents
                         + (keepsOverpayments ? amounts.computeOverpaymentCents() : 0);
                 if (cents != 0) {

@@ -1,5 +1,7 @@
 package io.gridshed.cli.payments;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.OutputFiles;
@@ -8,12 +10,13 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.payments.PaymentRun;
+import io.gridshed.client.payments.ProgramRate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +50,13 @@ final class ReconcileCommand extends OperatorCommand {
                     "What becomes of billed amounts that the run does not explain, such as those for lost events.")
     private @Nullable String overpayments;
 
+    @Option(
+            names = "--billed-to",
+            paramLabel = "TIME",
+            description =
+                    "The --to of the last lost run, or else the time of its start. Later events explain no billed amount.")
+    private @Nullable String billedTo;
+
     @Override
     protected int runCommand(OperatorClient client) throws IOException {
         Checks.checkInput(exportFiles.isEmpty() == hasNoExports, "Name billing's exports, or pass --no-exports");
@@ -59,20 +69,9 @@ final class ReconcileCommand extends OperatorCommand {
             difference.readBillingExport(file);
         }
         List<Long> lostRuns = difference.listLostRuns();
-        Set<String> postRestoreEventIds = lostRuns.isEmpty()
-                ? Set.of()
-                : listEventIdsSince(client, findRestoreTime(client, run, lostRuns.getLast()));
-        difference.readRunLines(
-                client.openResponse(ApiRequest.createRequest("GET", PaymentRun.LINES_PATH, runNumber)),
-                postRestoreEventIds);
-        Checks.checkInput(
-                overpayments != null || difference.sumOverpaymentCents() == 0,
-                "The lost runs=%s paid %s more than run=%d books for the events before the restore. It has omission_count=%d. Repeat the lost imports, rates and corrections, and start another run. If only lost events remain, pass --overpayments keep, or else reclaim."
-                        .formatted(
-                                lostRuns,
-                                PaymentRun.formatCents(difference.sumOverpaymentCents()),
-                                runNumber,
-                                run.omissionCount()));
+        if (!lostRuns.isEmpty()) {
+            subtractLostRuns(client, run, difference, lostRuns);
+        }
         OutputFiles.writeNewFile(outputFile, output -> {
             client.sendRequest(
                     ApiRequest.createRequest("POST", PaymentRun.APPROVAL_PATH, runNumber)
@@ -93,6 +92,43 @@ final class ReconcileCommand extends OperatorCommand {
         return ExitStatus.SUCCESS;
     }
 
+    /** Throws if the amounts for billing depend on something that the operator has not stated. */
+    private void subtractLostRuns(
+            OperatorClient client, PaymentRun run, BillingDifference difference, List<Long> lostRuns)
+            throws IOException {
+        Instant restoreTime = findRestoreTime(client, run, lostRuns.getLast());
+        Instant statedEnd = getTimes().parseDateOrTime("--billed-to", billedTo);
+        Instant billedEnd = statedEnd == null ? restoreTime : Comparators.min(statedEnd, restoreTime);
+        var unbilled = new UnbilledSubjects(
+                billedEnd,
+                readEventStarts(client),
+                ImmutableList.copyOf(
+                        client.listAll(ApiRequest.createRequest("GET", ProgramRate.PATH), ProgramRate.class)));
+        try (var lines = client.openResponse(ApiRequest.createRequest("GET", PaymentRun.LINES_PATH, runNumber))) {
+            difference.readRunLines(lines, unbilled);
+        }
+        if ("reclaim".equals(overpayments)) {
+            return;
+        }
+        Checks.checkInput(
+                !run.to().isBefore(billedEnd),
+                "run=%d ends at to=%s, and the lost runs may have paid events until %s, which a later run would pay again. Start a run without --to."
+                        .formatted(runNumber, run.to(), billedEnd));
+        Checks.checkInput(
+                statedEnd != null || !difference.dependsOnBilledPeriod(),
+                "The exports do not show which events of run=%d the lost runs=%s paid. Pass --billed-to with the --to of the last of them, or else the time of its start."
+                        .formatted(runNumber, lostRuns));
+        Checks.checkInput(
+                overpayments != null || difference.sumOverpaymentCents() == 0,
+                "The lost runs=%s paid %s more than run=%d books for the events before %s. It has omission_count=%d. Repeat the lost imports, rates and corrections, and start another run. If only lost events remain, pass --overpayments keep, or else reclaim."
+                        .formatted(
+                                lostRuns,
+                                PaymentRun.formatCents(difference.sumOverpaymentCents()),
+                                runNumber,
+                                billedEnd,
+                                run.omissionCount()));
+    }
+
     /** A restore adds an empty run, which is the ledger's first one with a number above {@code lastLostNumber}. */
     private static Instant findRestoreTime(OperatorClient client, PaymentRun reconciledRun, long lastLostNumber) {
         PaymentRun firstRun = reconciledRun;
@@ -104,14 +140,12 @@ final class ReconcileCommand extends OperatorCommand {
         return firstRun.requestedAt();
     }
 
-    private static Set<String> listEventIdsSince(OperatorClient client, Instant minStart) {
-        Set<String> eventIds = new HashSet<>();
+    private static Map<String, Instant> readEventStarts(OperatorClient client) {
+        Map<String, Instant> startsByEventId = new HashMap<>();
         for (EventSummary event : client.listAll(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class)) {
-            if (!event.start().isBefore(minStart)) {
-                eventIds.add(event.eventId());
-            }
+            startsByEventId.put(event.eventId(), event.start());
         }
-        return eventIds;
+        return startsByEventId;
     }
 
     private long findLastApprovedNumber(OperatorClient client) {

@@ -4,18 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.client.payments.ProgramRate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BillingDifferenceTest {
     private static final String HEADER = "payment_id,run,account_id,home_id,program,amount_cents\n";
+    private static final Instant RESTORE_TIME = Instant.parse("2026-07-01T00:00:00Z");
+    private static final UnbilledSubjects UNBILLED = new UnbilledSubjects(
+            RESTORE_TIME,
+            Map.of("before-restore", RESTORE_TIME.minusSeconds(1), "after-restore", RESTORE_TIME),
+            List.of(new ProgramRate("summer", RESTORE_TIME.minusSeconds(1), null, null, BigDecimal.TWO, null, null)));
 
     @TempDir
     private Path directory;
@@ -30,13 +38,13 @@ class BillingDifferenceTest {
         readExport(lostRows);
         readExport(lostRows);
         difference.readRunLines(new ByteArrayInputStream("""
-                account_id,home_id,program,amount_cents,event_id
-                A1,paid,summer,100,e1
-                A1,paid,summer,200,
-                ,partly,summer,250,e1
-                A5,adjusted,summer,-5,e1
-                '=1,'=home,summer,9,e1
-                """.getBytes(UTF_8)), Set.of());
+                account_id,home_id,program,amount_cents,event_id,season,energy_cents,credit_cents
+                A1,paid,summer,100,before-restore,,100,0
+                A1,paid,summer,200,,2026,0,200
+                ,partly,summer,250,before-restore,,250,0
+                A5,adjusted,summer,-5,after-restore,,10,0
+                '=1,'=home,summer,9,before-restore,,9,0
+                """.getBytes(UTF_8)), UNBILLED);
 
         assertThat(difference.listLostRuns()).containsExactly(2L);
         assertThat(difference.sumOverpaymentCents()).isEqualTo(50);
@@ -53,10 +61,10 @@ class BillingDifferenceTest {
     void explainsNoBilledAmountByAnEventAfterTheRestore() throws IOException {
         readExport("R2-1,2,A1,H1,summer,800\n");
         difference.readRunLines(new ByteArrayInputStream("""
-                account_id,home_id,program,amount_cents,event_id
-                A1,H1,summer,300,before-restore
-                A1,H1,summer,700,after-restore
-                """.getBytes(UTF_8)), Set.of("after-restore"));
+                account_id,home_id,program,amount_cents,event_id,season,energy_cents,credit_cents
+                A1,H1,summer,300,before-restore,,300,0
+                A1,H1,summer,700,after-restore,,700,0
+                """.getBytes(UTF_8)), UNBILLED);
 
         assertThat(difference.sumOverpaymentCents()).isEqualTo(500);
         assertThat(writeBilling(true)).containsExactly("R900-1,900,A1,H1,summer,700");

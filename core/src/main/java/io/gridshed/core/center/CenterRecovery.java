@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.TokenRecord;
@@ -40,6 +41,7 @@ public final class CenterRecovery {
 
     private final CenterState center;
     private final Inputs inputs;
+    private boolean hasLostPaymentDecision;
 
     /**
      * What a restore has besides the center's own state.
@@ -74,7 +76,7 @@ public final class CenterRecovery {
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
         inputs.cells().keySet().forEach(this::fenceCell);
-        if (inputs.isBackup() || inputs.hasLostRecords()) {
+        if (inputs.isBackup() || inputs.hasLostRecords() || hasLostPaymentDecision) {
             skipResultVersions();
             center.getLedger().recordLostRuns(PRINCIPAL, inputs.nowMillis());
         }
@@ -151,7 +153,12 @@ public final class CenterRecovery {
                 if (part.hasRevokedTokenId()) {
                     revokedTokenIds.add(part.getRevokedTokenId());
                 } else if (part.hasDecisionCopy()) {
-                    copies.add(DecisionCopies.parseCopy(part.getDecisionCopy()));
+                    DecisionCopy copy = DecisionCopies.parseCopy(part.getDecisionCopy());
+                    if (DecisionCopies.isPaymentEvidence(copy.getDecision())) {
+                        hasLostPaymentDecision |= isPaymentDecisionLost(copy.getDecision());
+                    } else {
+                        copies.add(copy);
+                    }
                 }
             });
         }
@@ -176,6 +183,15 @@ public final class CenterRecovery {
                 center.getPolicies().revokeToken("", tokenId);
             }
         }
+    }
+
+    /** A loss that an earlier restore has recorded precedes that restore's empty run. */
+    private boolean isPaymentDecisionLost(Decision decision) {
+        return center.findDecision(decision.getRequestId()).isEmpty()
+                && center.getLedger()
+                        .findNewestRun()
+                        .filter(run -> run.getRunNumber() > decision.getPaymentRunNumber())
+                        .isEmpty();
     }
 
     /** @param union the parts that the cells hold */

@@ -47,6 +47,11 @@ public final class DecisionCopies {
                 .build();
     }
 
+    /** Returns whether the cells get {@code decision} once it is archived, as evidence against an old copy of the archive. */
+    public static boolean isPaymentEvidence(Decision decision) {
+        return decision.getPaymentRunNumber() > 0;
+    }
+
     static DecisionCopy parseCopy(ByteString content) {
         return parseMessage(DecisionCopy.parser(), content.toByteArray(), "A copy of a decision");
     }

@@ -109,7 +109,7 @@ final class CenterFixture {
             request.setRequestId("request-" + ++requestCount);
         }
         Decision decision = parseDecision(applyEntry(CenterEntry.newBuilder().setRequest(request)));
-        if (decision.hasRefusal() || decision.getEventsCount() > 0) {
+        if (decision.hasRefusal() || decision.getEventsCount() > 0 || DecisionCopies.isPaymentEvidence(decision)) {
             REGIONS.forEach(region -> unsentCopies.put(region, DecisionCopies.createMessage(state, region, decision)));
         }
         return decision;

@@ -438,16 +438,13 @@ class SiteLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without a later registry change, no cell shows that the archive is an old copy",
-            withExceptions = AssertionError.class)
     void reusesNoPaymentRunNumberAfterARestoreFromAnOldCopyOfTheArchive() {
         List<SnapshotRecord> oldCopy = center.state.captureSnapshot().toList();
         OperatorRequest.Builder request = OperatorRequest.newBuilder();
         request.getPaymentBuilder().getStartRunBuilder().setEndMillis(START_MILLIS);
         long lostRunNumber = center.submitRequest(request.clone()).getPaymentRunNumber();
         verify(lostRunNumber > 0, "The first payment run was refused");
-        center.deliverAllItems();
+        center.copyDecisions("north");
 
         center.state = new CenterState(new ResultVersionChains());
         oldCopy.forEach(center.state::restoreRecord);
@@ -455,6 +452,8 @@ class SiteLossTest {
         center.restoreCenter();
 
         assertThat(center.submitRequest(request).getPaymentRunNumber()).isGreaterThan(lostRunNumber);
+        assertThat(center.state.getLedger().findNewestRun().orElseThrow().getFollowsLostRuns())
+                .isTrue();
     }
 
     private long getShadowEpoch(String region) {

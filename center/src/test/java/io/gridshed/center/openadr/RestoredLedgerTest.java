@@ -1,0 +1,44 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.center.openadr.TestCenter.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.center.payments.PaymentService;
+import io.gridshed.center.service.Caller;
+import io.gridshed.client.payments.PaymentRunRequest;
+import io.gridshed.core.center.CenterState;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestoredLedgerTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void needsAReconciliationOnlyIfTheArchiveLacksARun(boolean isOldCopy, @TempDir Path directory) throws IOException {
+        try (var center = new TestCenter(directory, "client_name: gridshed")) {
+            Path oldCopy = center.captureSnapshot();
+            long firstNumber = startRun(center, "first");
+            waitUntil().until(() -> !center.region.decisionCopies.isEmpty());
+            Path completeCopy = center.captureSnapshot();
+            center.stopAfterDeliveries();
+
+            center.restoreBackup(isOldCopy ? oldCopy : completeCopy);
+
+            long nextNumber = startRun(center, "next");
+            assertThat(nextNumber).isGreaterThan(firstNumber);
+            assertThat(center.replica
+                            .readState(CenterState::getLedger)
+                            .getRun(nextNumber)
+                            .getFollowsLostRuns())
+                    .isEqualTo(isOldCopy);
+        }
+    }
+
+    private static long startRun(TestCenter center, String key) {
+        return new PaymentService(center.replica)
+                .startRun(new Caller("admin", key), new PaymentRunRequest(null, null))
+                .run();
+    }
+}
