@@ -16,7 +16,6 @@ import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +80,13 @@ public final class HomeMeasurements {
     /** As {@link #addDeviceRow}. The row also makes its homes take part, since it can be newer than the device rows. */
     public void addPremisesRow(ResultRow row, String program, boolean isMeasured) {
         Participant home = row.participant();
-        addParticipant(home, program, MeasuredRow.newBuilder());
-        home.resolveOtherHomes().forEach(other -> addOtherHome(home, other, MeasuredRow.newBuilder()));
+        addParticipant(
+                home,
+                program,
+                MeasuredRow.newBuilder().setHasTreatedDeviceRow(home.treated() && home.otherHomes() != null));
+        home.resolveOtherHomes()
+                .forEach(other ->
+                        addOtherHome(home, other, MeasuredRow.newBuilder().setHasTreatedDeviceRow(other.treated())));
         if (home.treated()) {
             addRow(MeasuredRow.newBuilder()
                     .setHomeId(resolveHomeId(home.homeId(), home.deviceId()))
@@ -168,8 +172,8 @@ public final class HomeMeasurements {
     }
 
     /**
-     * The revenue meter includes every device of the home. So the home's first treated program with that source gets the premises figure,
-     * less what its programs with the device source measure, and further ones get 0. The device rows serve instead if the meter is
+     * The revenue meter includes every device of the home. So the home's treated programs with that source share the premises figure,
+     * less what its programs with the device source measure. The device rows serve instead if the meter is
      * shared between regions, or has no row because the device came from another home during the event.
      */
     private List<HomeLine> applySources(List<MeasuredRow> rows) {
@@ -191,21 +195,40 @@ public final class HomeMeasurements {
                         .filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource())
                         .mapToLong(MeasuredRow::getShedWh)
                         .sum());
-        // A premises row of manifest format 3 can name an untreated program of its home, so the device rows take
+        // A premises row of manifest format 3 can name an untreated program of its home, so other rows take
         // precedence.
         boolean hasTreatedDeviceRow = rows.stream().anyMatch(MeasuredRow::getHasTreatedDeviceRow);
-        List<HomeLine> lines = new ArrayList<>();
-        for (MeasuredRow sum : sumsByProgram.values()) {
-            if (!usesDeviceRows && getRate(sum.getProgram()).getIsPremisesSource()) {
-                boolean isTreated = hasTreatedDeviceRow ? sum.getHasTreatedDeviceRow() : sum.getIsTreated();
-                long assignedWh = isTreated ? remainingWh : 0;
-                lines.add(createLine(sum, assignedWh, premises.getIsMeasured()));
-                remainingWh -= assignedWh;
-            } else {
-                lines.add(createLine(sum, sum.getShedWh(), sum.getIsMeasured()));
-            }
+        Map<String, Long> premisesWhByProgram = dividePremisesShed(
+                remainingWh,
+                sumsByProgram.values().stream()
+                        .filter(sum -> getRate(sum.getProgram()).getIsPremisesSource()
+                                && (hasTreatedDeviceRow ? sum.getHasTreatedDeviceRow() : sum.getIsTreated()))
+                        .toList());
+        return sumsByProgram.values().stream()
+                .map(sum -> !usesDeviceRows && getRate(sum.getProgram()).getIsPremisesSource()
+                        ? createLine(
+                                sum, premisesWhByProgram.getOrDefault(sum.getProgram(), 0L), premises.getIsMeasured())
+                        : createLine(sum, sum.getShedWh(), sum.getIsMeasured()))
+                .toList();
+    }
+
+    /** Divides {@code shedWh} by the programs' positive device shed, or equally if one is unmeasured or none has any. */
+    private static Map<String, Long> dividePremisesShed(long shedWh, List<MeasuredRow> programSums) {
+        if (programSums.isEmpty()) {
+            return Map.of();
         }
-        return lines;
+        boolean usesDeviceShed = programSums.stream().allMatch(MeasuredRow::getIsMeasured)
+                && programSums.stream().anyMatch(sum -> sum.getShedWh() > 0);
+        long[] sharesWh = Apportionment.divideTotal(
+                Math.abs(shedWh),
+                programSums.stream()
+                        .mapToLong(sum -> usesDeviceShed ? Math.max(0, sum.getShedWh()) : 1)
+                        .toArray());
+        Map<String, Long> shedByProgram = new HashMap<>();
+        for (int index = 0; index < sharesWh.length; index++) {
+            shedByProgram.put(programSums.get(index).getProgram(), Long.signum(shedWh) * sharesWh[index]);
+        }
+        return shedByProgram;
     }
 
     /** The device meters may have measured intervals that the revenue meter lacks. Those must add no negative Wh. */

@@ -14,6 +14,8 @@ import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,18 +72,55 @@ class HomeMeasurementsTest {
         List<OtherHome> otherHomes =
                 List.of(new OtherHome(HOME_ID, "battery", /* treated= */ false, new IntervalRange(0, 0), 0));
         measurements.addDeviceRow(createRow("w1", "metered", 350, otherHomes), "water", /* isMeasured= */ true);
-        measurements.addPremisesRow(createRow("w1", "premises", 2000), premisesRowProgram, /* isMeasured= */ true);
+        measurements.addPremisesRow(
+                createRow("w1", "premises", 2000, /* otherHomes= */ null), premisesRowProgram, /* isMeasured= */ true);
 
         assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))
                 .extracting(LedgerLine::getProgram, LedgerLine::getMeasuredWh)
                 .containsExactly(tuple("battery", 0L), tuple("water", expectedWaterWh));
     }
 
+    /** Without {@code waterDeviceWh}, the device rows are of an occurrence before the one that curtailed the water heater. */
+    @ParameterizedTest
+    @CsvSource({
+        "1000, 100, 300, 250, 750",
+        "-1000, 100, 300, -250, -750",
+        "1000, -5, 0, 500, 500",
+        "1000, 100, , 500, 500"
+    })
+    void dividesThePremisesShedAmongTheTreatedPrograms(
+            long premisesWh,
+            long batteryDeviceWh,
+            @Nullable Long waterDeviceWh,
+            long expectedBatteryWh,
+            long expectedWaterWh) {
+        var measurements = new HomeMeasurements(
+                Stream.of("battery", "water")
+                        .map(program -> Rate.newBuilder()
+                                .setProgram(program)
+                                .setIsPremisesSource(true)
+                                .build())
+                        .toList(),
+                PROGRAM);
+        measurements.addDeviceRow(createRow("b1", "metered", batteryDeviceWh), "battery", /* isMeasured= */ true);
+        if (waterDeviceWh != null) {
+            measurements.addDeviceRow(createRow("w1", "metered", waterDeviceWh), "water", /* isMeasured= */ true);
+        }
+        var water = new OtherHome(HOME_ID, "water", /* treated= */ true, new IntervalRange(0, 0), 0);
+        measurements.addPremisesRow(
+                createRow("b1", "premises", premisesWh, List.of(water)), "battery", /* isMeasured= */ true);
+
+        assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))
+                .extracting(LedgerLine::getProgram, LedgerLine::getMeasuredWh)
+                .containsExactly(tuple("battery", expectedBatteryWh), tuple("water", expectedWaterWh));
+    }
+
     private static ResultRow createRow(String deviceId, String metering, long shedWh) {
         return createRow(deviceId, metering, shedWh, List.of());
     }
 
-    private static ResultRow createRow(String deviceId, String metering, long shedWh, List<OtherHome> otherHomes) {
+    private static ResultRow createRow(
+            String deviceId, String metering, long shedWh, @Nullable List<OtherHome> otherHomes) {
         var home = new Participant(
                 deviceId,
                 0,
