@@ -4,7 +4,9 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass
 from fractions import Fraction
+from functools import cache
 
 from history import Json, READING_INTERVAL_S
 
@@ -35,7 +37,17 @@ def list_baseline_days(start_s: int, market: str) -> list[int]:
     ]
 
 
-def compute_baseline(market: str, get_load: Load, start_s: int, end_s: int) -> list[Fraction]:
+@dataclass
+class Profile:
+    """One group's mean load on its baseline days in each interval of the window, and its loads in the adjustment period."""
+
+    window_wh: list[Fraction]
+    # By interval.
+    actual_wh: list[int]
+    usual_wh: list[Fraction]
+
+
+def compute_profile(market: str, get_load: Load, start_s: int, end_s: int) -> Profile:
     def sum_load(first_s: int, last_s: int, day: int) -> int:
         return sum(
             get_load(hour_s - day * DAY_S) * (min(last_s, hour_s + HOUR_S) - max(first_s, hour_s)) // READING_INTERVAL_S
@@ -62,20 +74,27 @@ def compute_baseline(market: str, get_load: Load, start_s: int, end_s: int) -> l
         days = sorted(days[:count], key=lambda day: -sum_load(start_s, end_s, day))[: count - 1]
     else:
         days = sorted(days[:10], key=lambda day: -sum_load(midnight_s, midnight_s + DAY_S, day))[1:-1]
-    period = start_s - (3 if market == "ercot" else 4) * HOUR_S, start_s - HOUR_S
-    actual_wh, usual_wh = sum_load(*period, 0), Fraction(sum(sum_load(*period, day) for day in days), len(days))
-    profile = [
-        Fraction(sum(get_load(time - day * DAY_S) for day in days), len(days))
-        for time in range(start_s, end_s, READING_INTERVAL_S)
-    ]
-    if market == "pjm":
-        return [value + (actual_wh - usual_wh) * READING_INTERVAL_S / (period[1] - period[0]) for value in profile]
-    has_export = any(
-        get_load(time) < 0 or sum(get_load(time - day * DAY_S) for day in days) < 0
-        for time in [*range(*period, HOUR_S), period[1] - READING_INTERVAL_S]
+    period = range(start_s - (3 if market == "ercot" else 4) * HOUR_S, start_s - HOUR_S, READING_INTERVAL_S)
+    average_hour = cache(lambda hour: Fraction(sum(get_load(hour * HOUR_S - day * DAY_S) for day in days), len(days)))
+    return Profile(
+        [average_hour(time // HOUR_S) for time in range(start_s, end_s, READING_INTERVAL_S)],
+        [get_load(time) for time in period],
+        [average_hour(time // HOUR_S) for time in period],
     )
-    ratio = Fraction(1) if usual_wh <= 0 or (market == "ercot" and has_export) else actual_wh / usual_wh
-    return [value * (min(max(ratio, Fraction(4, 5)), Fraction(6, 5)) if market == "caiso" else ratio) for value in profile]
+
+
+def compute_baselines(market: str, profiles: list[Profile]) -> list[list[Fraction]]:
+    """Adjusts the profiles of a region's groups. They share one ratio."""
+    if market == "pjm":
+        addends = [Fraction(sum(item.actual_wh) - sum(item.usual_wh), len(item.actual_wh)) for item in profiles]
+        return [[value + addend for value in item.window_wh] for item, addend in zip(profiles, addends)]
+    actual_wh = [sum(values) for values in zip(*(item.actual_wh for item in profiles))]
+    usual_wh = [sum(values) for values in zip(*(item.usual_wh for item in profiles))]
+    has_export = any(value < 0 for value in actual_wh + usual_wh)
+    ratio = Fraction(1) if sum(usual_wh) <= 0 or (market == "ercot" and has_export) else Fraction(sum(actual_wh), sum(usual_wh))
+    if market == "caiso":
+        ratio = min(max(ratio, Fraction(4, 5)), Fraction(6, 5))
+    return [[value * ratio for value in item.window_wh] for item in profiles]
 
 
 def sum_dispatched_seconds(periods: list[tuple[int, int]], start_s: int) -> Fraction:
@@ -107,7 +126,7 @@ def compute_hours(terms: Json, intervals: dict[int, tuple[int, int]], periods: l
         hours.append(
             {
                 "performance_wh": int(math.copysign(math.floor(abs(performance_wh) + Fraction(1, 2)), performance_wh)),
-                "performance_factor": float(delivered_wh / sum(limits_wh)) if sum(limits_wh) else 0,
+                "performance_factor": float(delivered_wh / sum(limits_wh)) if sum(limits_wh) else None,
             }
         )
     return hours

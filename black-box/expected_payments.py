@@ -31,6 +31,50 @@ class EventRows:
     rows: list[tuple[str, str, int]]
 
 
+@dataclass
+class RowPart:
+    """What one result row says about one home and program."""
+
+    home_id: str
+    program: str
+    shed_wh: int
+    is_treated: bool
+    is_premises: bool
+    # The row names this home and program first.
+    is_own: bool
+    # The event had curtailed the device in another home before.
+    has_joined: bool
+    is_measured: bool
+    is_shared: bool
+
+
+def sum_device_shed(parts: list[RowPart]) -> dict[str, int]:
+    """Returns the Wh of each program of one home."""
+    return {
+        program: sum(part.shed_wh for part in parts if part.program == program and not part.is_premises)
+        for program in sorted({part.program for part in parts})
+    }
+
+
+def compute_premises_shed(parts: list[RowPart]) -> dict[str, int]:
+    """Returns the Wh of each program of one home, if all programs have the premises source."""
+    device_wh = sum_device_shed(parts)
+    meters = [part for part in parts if part.is_premises and part.is_own and part.is_treated]
+    if any(meter.is_shared for meter in meters) or (not meters and any(part.has_joined for part in parts)):
+        return device_wh
+    treated = [part for part in parts if part.is_treated]
+    weights = {program: max(0, device_wh[program]) for program in sorted({part.program for part in treated})}
+    measured_programs = {part.program for part in treated if part.is_measured and not part.is_premises}
+    if not any(weights.values()) or measured_programs != set(weights):
+        weights = dict.fromkeys(weights, 1)
+    total_wh = sum(meter.shed_wh for meter in meters)
+    exact = {program: Fraction(abs(total_wh) * weight, sum(weights.values())) for program, weight in weights.items()}
+    shares = {program: math.floor(share) for program, share in exact.items()}
+    for program in sorted(exact, key=lambda program: -(exact[program] % 1))[: abs(total_wh) - sum(shares.values())]:
+        shares[program] += 1
+    return {program: shares.get(program, 0) * (-1 if total_wh < 0 else 1) for program in device_wh}
+
+
 def divide_cents(total_cents: int, weights: dict[str, int]) -> dict[str, int]:
     weight_sum = sum(weights.values()) or 1
     exact = {home_id: Fraction(total_cents * weight, weight_sum) for home_id, weight in weights.items()}

@@ -1,4 +1,7 @@
-"""Market settlements, recomputed from the generated history and from what devices and meters reported."""
+"""Market settlements, recomputed from the generated history and from what devices and meters reported.
+
+The exact times of the control log are unknown here, so an export's periods and shares are used only after a check against their bounds.
+"""
 
 import hashlib
 import json
@@ -12,9 +15,18 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
-from expected_markets import HOUR_S, compute_baseline, compute_hours, get_history_wh, sum_dispatched_seconds
+from expected_dispatch import ShareBounds, compute_dispatch_bounds
+from expected_markets import (
+    HOUR_S,
+    Profile,
+    compute_baselines,
+    compute_hours,
+    compute_profile,
+    get_history_wh,
+    sum_dispatched_seconds,
+)
 from history import History, Json, READING_INTERVAL_S, parse_time
-from result_checks import get_share, get_window, is_excluded
+from result_checks import get_share, get_window, is_excluded, list_rows
 
 
 def is_signature_valid(history: History, signed: Json) -> bool:
@@ -60,10 +72,10 @@ def find_group_members(group: Json, subject_ids: list[str]) -> tuple[str, ...]:
     return ()
 
 
-def compute_group_baseline(terms: Json, members: tuple[str, ...], start_s: int, end_s: int) -> list[Fraction]:
+def compute_group_profile(terms: Json, members: tuple[str, ...], start_s: int, end_s: int) -> Profile:
     floor_wh = 0 if (terms["market"], terms["source"]) == ("caiso", "premises") else -1000
     sum_hour = cache(lambda hour: sum(max(floor_wh, get_history_wh(subject_id, hour * HOUR_S)) for subject_id in members))
-    return compute_baseline(terms["market"], lambda time: sum_hour(time // HOUR_S), start_s, end_s)
+    return compute_profile(terms["market"], lambda time: sum_hour(time // HOUR_S), start_s, end_s)
 
 
 def list_dispatched_periods(load: Json) -> list[tuple[int, int]]:
@@ -73,8 +85,76 @@ def list_dispatched_periods(load: Json) -> list[tuple[int, int]]:
     ]
 
 
+def list_shares(division: Json, count: int) -> list[Fraction]:
+    """Returns the share of each of the window's intervals that a group or a result row has."""
+    return [Fraction() if is_excluded(division, offset) else get_share(division, offset) for offset in range(count)]
+
+
+def check_dispatched_periods(history: History, evidence: Json, load: Json) -> None:
+    bounds = compute_dispatch_bounds(history, evidence["event_id"], evidence["manifest"]["region"])
+    periods = [(start_ms / 1000, end_ms / 1000) for start_ms, end_ms in list_dispatched_periods(load)]
+    details = (evidence["event_id"], evidence["manifest"]["region"], periods, bounds)
+    history.check_case(
+        "Market: the dispatched periods follow the requests",
+        all(bounds.min_start <= start < end <= bounds.max_end for start, end in periods)
+        and (
+            bounds.max_start >= bounds.min_end
+            or any(start <= bounds.max_start and bounds.min_end <= end for start, end in periods)
+        ),
+        *details,
+    )
+    start_s, end_s = window = get_window(evidence["manifest"]["parameters"])
+    history.check_case(
+        "Market: the dispatched periods span the result's window",
+        get_window(load["parameters"]) == window
+        and (
+            0 <= periods[0][0] - start_s < READING_INTERVAL_S and 0 <= end_s - periods[-1][1] < READING_INTERVAL_S
+            if periods
+            else start_s == end_s
+        ),
+        window,
+        *details,
+    )
+
+
+def check_shares(history: History, share_bounds: ShareBounds, evidence: Json, load: Json, group: Json, subject_id: str) -> None:
+    event_id, region = evidence["event_id"], evidence["manifest"]["region"]
+    times = range(*get_window(load["parameters"]), READING_INTERVAL_S)
+    shares = list_shares(group, len(times))
+    device_ids = [
+        device_id for device_id, row in history.initial_rows.items() if subject_id in (device_id, "m-" + row["home_id"])
+    ]
+    for time, share in zip(times, shares):
+        low, high = (
+            share_bounds.compute_bounds(event_id, region, device_ids, time)
+            if sum_dispatched_seconds(list_dispatched_periods(load), time)
+            else (Fraction(), Fraction())
+        )
+        name = "Market: a share follows the devices' records" if low == high else "Market: a contested share is a fraction"
+        history.check_case(name, low <= share <= high, event_id, subject_id, time, share, low, high)
+    for participant in (row["participant"] for row in list_rows(evidence)):
+        if participant["device_id"] == subject_id and participant["treated"]:
+            row_shares = list_shares(participant, len(times))
+            # A row starts at the survey of its stratum, and a market at the window's start.
+            first_offsets = evidence["manifest"]["parameters"]["event"]["first_intervals"] or [0]
+            first = max(0, first_offsets[participant["stratum"] % len(first_offsets)]) if participant["stratum"] >= 0 else 0
+            history.check_case(
+                "Market: a treated device has the shares of its row",
+                shares[first:] == row_shares[first:],
+                event_id,
+                participant,
+                group,
+            )
+
+
 def check_summed_load(
-    history: History, terms: Json, subject_ids: list[str], load: Json, values: dict[str, dict[float, int | None]]
+    history: History,
+    share_bounds: ShareBounds,
+    evidence: Json,
+    terms: Json,
+    subject_ids: list[str],
+    load: Json,
+    values: dict[str, dict[float, int | None]],
 ) -> None:
     start_s, end_s = get_window(load["parameters"])
     times = range(start_s, end_s, READING_INTERVAL_S)
@@ -88,13 +168,19 @@ def check_summed_load(
         return
     divisions = {str((group.get("excluded_intervals"), group.get("interval_shares"))) for group, _ in groups}
     history.check_case("Market: members with equal shares are one meter", len(divisions) == len(groups), *details)
-    expected_wh, baseline, measured_count = [Fraction()] * len(times), [Fraction()] * len(times), 0
     for group, members in groups:
-        shares = [Fraction() if is_excluded(group, offset) else get_share(group, offset) for offset in range(len(times))]
-        measured_count += len(members) if any(shares) else 0
-        for offset, baseline_wh in enumerate(compute_group_baseline(terms, members, start_s, end_s)):
-            baseline[offset] += shares[offset] * baseline_wh
-            expected_wh[offset] += shares[offset] * sum(values[subject_id][times[offset]] or 0 for subject_id in members)
+        for subject_id in members:
+            check_shares(history, share_bounds, evidence, load, group, subject_id)
+    groups = [(group, members) for group, members in groups if any(list_shares(group, len(times)))]
+    baselines = compute_baselines(
+        terms["market"], [compute_group_profile(terms, members, start_s, end_s) for _, members in groups]
+    )
+    expected_wh, baseline, measured_count = [Fraction()] * len(times), [Fraction()] * len(times), 0
+    for (group, members), group_baseline in zip(groups, baselines):
+        measured_count += len(members)
+        for offset, share in enumerate(list_shares(group, len(times))):
+            baseline[offset] += share * group_baseline[offset]
+            expected_wh[offset] += share * sum(values[subject_id][times[offset]] or 0 for subject_id in members)
         is_positive = not group["adjustment"].startswith("multiply -")
         history.check_case("Market: an adjustment ratio is not negative", is_positive, *details)
     history.check_case(
@@ -118,7 +204,10 @@ def check_summed_load(
 
 def check_settlements(history: History) -> None:
     summaries = {entry["event_id"]: entry["value"].get("event") for entry in history.finals["event"]}
-    values = list_reported_values(history)
+    values, share_bounds = list_reported_values(history), ShareBounds(history)
+    evidence: dict[str, dict[str, Json]] = defaultdict(dict)
+    for entry in history.finals["evidence"]:
+        evidence[entry["event_id"]][entry["manifest"]["region"]] = entry
     documents = {(entry["event_id"], entry["market"]): entry["value"].get("document") for entry in history.finals["settlement"]}
     for entry in history.finals["later_settlement"]:
         if document := documents[entry["event_id"], entry["market"]]:
@@ -144,6 +233,11 @@ def check_settlements(history: History) -> None:
                 home_ids,
                 performance["resource"],
             )
+            results = evidence[entry["event_id"]]
+            has_regions = set(performance["regions"]) == set(results)
+            history.check_case("Market: the regions are those of the result", has_regions, entry["event_id"], list(results))
+            if not has_regions:
+                continue
             intervals: dict[int, tuple[int, int]] = defaultdict(lambda: (0, 0))
             periods = [period for load in performance["regions"].values() for period in list_dispatched_periods(load)]
             for region, load in performance["regions"].items():
@@ -152,7 +246,8 @@ def check_settlements(history: History) -> None:
                     {row["device_id"] if terms["source"] == "devices" else "m-" + row["home_id"] for row in rows}
                 )
                 start_s, end_s = get_window(load["parameters"])
-                check_summed_load(history, terms, subject_ids, load, values)
+                check_dispatched_periods(history, results[region], load)
+                check_summed_load(history, share_bounds, results[region], terms, subject_ids, load, values)
                 for offset, (baseline_wh, load_wh) in enumerate(
                     zip(load["intervals"]["baseline_wh"], load["intervals"]["load_wh"])
                 ):
@@ -163,7 +258,8 @@ def check_settlements(history: History) -> None:
                 history.check_case(
                     "Market: an hour follows the market's rules",
                     hour["performance_wh"] == expected["performance_wh"]
-                    and abs((hour.get("performance_factor") or 0) - expected["performance_factor"]) <= 0.000501,
+                    and (hour.get("performance_factor") is None) == (expected["performance_factor"] is None)
+                    and abs((hour.get("performance_factor") or 0) - (expected["performance_factor"] or 0)) <= 0.000501,
                     terms,
                     hour,
                     expected,

@@ -5,7 +5,8 @@ import io
 import math
 from collections import Counter, defaultdict
 
-from expected_payments import EventRows, PaymentKey, Rate, compute_payments
+from expected_dispatch import compute_dispatch_bounds
+from expected_payments import EventRows, PaymentKey, Rate, RowPart, compute_payments, compute_premises_shed, sum_device_shed
 from history import History, Json, READING_INTERVAL_S, parse_time
 from result_checks import get_window, is_excluded, list_rows
 
@@ -19,6 +20,34 @@ def sum_lines(ledger: Json) -> Counter[PaymentKey]:
     for row in (row for run in ledger["runs"] for row in parse_csv(run.get("lines", ""))):
         sums[row["event_id"] or row["season"], row["account_id"], row["home_id"], row["program"]] += int(row["amount_cents"])
     return sums
+
+
+def has_window(evidence: Json) -> bool:
+    start_s, end_s = get_window(evidence["manifest"]["parameters"])
+    return start_s < end_s
+
+
+def divide_row(evidence: Json, row: Json) -> list[RowPart]:
+    """Returns the part of each home and program that a result row names."""
+    participant, others = row["participant"], row["participant"].get("other_homes", [])
+    times = range(*get_window(evidence["manifest"]["parameters"]), READING_INTERVAL_S)
+    owned_count = sum(not is_excluded(participant, offset) for offset in range(len(times)))
+    has_reading = "insufficient_history" not in row["flags"] and row["missing_interval_count"] < owned_count
+    own = participant | {"shed_wh": row["shed_wh"] - sum(other["shed_wh"] for other in others)}
+    return [
+        RowPart(
+            home_id=payee.get("home_id") or "device:" + participant["device_id"],
+            program=payee.get("program") or "default",
+            shed_wh=payee["shed_wh"],
+            is_treated=payee["treated"],
+            is_premises=evidence["name"] == "premises_evidence",
+            is_own=payee is own,
+            has_joined=payee["treated"] and payee.get("home_id") != participant.get("home_id"),
+            is_measured=has_reading or owned_count == 0 or row["shed_wh"] != 0,
+            is_shared="several_regions" in row["flags"],
+        )
+        for payee in [own, *others]
+    ]
 
 
 def compute_expected_payments(history: History, ledger: Json, is_premises: bool) -> Counter[PaymentKey]:
@@ -42,23 +71,15 @@ def compute_expected_payments(history: History, ledger: Json, is_premises: bool)
         for entry in history.finals["event"]
         if "event" in entry["value"]
     }
-    programs: dict[tuple[str, str], set[str]] = defaultdict(set)
-    shared_homes = {
-        (entry["event_id"], row["participant"]["home_id"])
-        for entry in history.finals["premises_evidence"]
-        for row in list_rows(entry)
-        if "several_regions" in row["flags"]
-    }
+    parts: dict[tuple[str, str], list[RowPart]] = defaultdict(list)
     for entry in history.finals["evidence"] + history.finals["premises_evidence"] * is_premises:
-        for row in list_rows(entry):
-            participant, event = row["participant"], events[entry["event_id"]]
-            home_id = participant.get("home_id") or "device:" + participant["device_id"]
-            uses_meter = is_premises and (event.event_id, home_id) not in shared_homes
-            if entry["name"] == "evidence":
-                programs[event.event_id, home_id].add(program := participant.get("program") or "default")
-                event.rows.append((home_id, program, 0 if uses_meter else row["shed_wh"]))
-            elif uses_meter and (home_programs := programs[event.event_id, home_id]):
-                event.rows.append((home_id, min(home_programs), row["shed_wh"]))
+        # This load has no pre-cooling. check_event_starts compares the window with the requests.
+        for row in list_rows(entry) if has_window(entry) else []:
+            for part in divide_row(entry, row):
+                parts[entry["event_id"], part.home_id].append(part)
+    for (event_id, home_id), home_parts in parts.items():
+        shed_wh = compute_premises_shed(home_parts) if is_premises else sum_device_shed(home_parts)
+        events[event_id].rows += [(home_id, program, program_wh) for program, program_wh in shed_wh.items()]
 
     def get_account(home_id: str, time: float) -> str:
         return accounts[home_id].get(max((start for start in accounts[home_id] if start <= time), default=0), "")
@@ -110,8 +131,57 @@ def check_ledger(history: History) -> None:
                 )
 
 
+def check_event_starts(history: History) -> None:
+    """A region pays nothing without a window, so that must mean that the event ended there before its start."""
+    for entry in history.finals["evidence"] if history.finals["ledger"] else []:
+        bounds = compute_dispatch_bounds(history, entry["event_id"], entry["manifest"]["region"])
+        history.check_case(
+            "Ledger: only an event that ended before its start has no window",
+            bounds.min_start < bounds.max_end if has_window(entry) else bounds.min_end <= bounds.max_start,
+            entry["event_id"],
+            entry["manifest"]["region"],
+            bounds,
+        )
+
+
+def check_other_homes(history: History, event_id: str, participant: Json, start_time: float, end_time: float) -> None:
+    """A further payee is a home of the device itself, or the program of another device in its home."""
+    for other in participant.get("other_homes", []):
+        history.check_case(
+            "Ledger: a further payee had the device, or another device of its program",
+            any(
+                (row["program"] or "") == (other.get("program") or "")
+                and (device_id == participant["device_id"] or not other["treated"])
+                and other.get("home_id") in history.list_possible_values(device_id, "home_id", start_time, end_time)
+                for device_id, row in history.initial_rows.items()
+            ),
+            event_id,
+            participant,
+        )
+
+
+def check_curtailed_homes(history: History, evidence: Json) -> None:
+    """Each home in which a device recorded a curtailment within the window is a treated payee of that device's row."""
+    event_id, region = evidence["event_id"], evidence["manifest"]["region"]
+    window_start_s, window_end_s = get_window(evidence["manifest"]["parameters"])
+    for row in (row for row in list_rows(evidence) if row["participant"]["treated"]):
+        device_id = row["participant"]["device_id"]
+        paid_home_ids = {part.home_id for part in divide_row(evidence, row) if part.is_treated}
+        for period_event_id, start, end, period_region in history.list_curtailed_periods(device_id):
+            if (period_event_id, period_region) == (event_id, region) and max(start, window_start_s) < min(end, window_end_s):
+                history.check_case(
+                    "Ledger: a home in which a device was curtailed is a payee",
+                    paid_home_ids
+                    & history.list_possible_values(device_id, "home_id", history.creates[event_id].start_time, start),
+                    event_id,
+                    row["participant"],
+                    start,
+                )
+
+
 def check_paid_rows(history: History) -> None:
     """Checks the columns of result rows that decide who is paid."""
+    check_event_starts(history)
     for entry in history.finals["evidence"] if history.finals["ledger"] else []:
         create, end_time = history.creates[entry["event_id"]], parse_time(entry["manifest"]["parameters"]["window_end"])
         for participant in (row["participant"] for row in list_rows(entry)):
@@ -126,6 +196,8 @@ def check_paid_rows(history: History) -> None:
                 participant,
                 home_ids,
             )
+            check_other_homes(history, entry["event_id"], participant, create.start_time, max(end_time, create.commit_time) + 35)
+        check_curtailed_homes(history, entry)
         row_ids = {row["participant"]["device_id"] for row in list_rows(entry)}
         for request in history.requests["exempt"]:
             removals = [
