@@ -8,6 +8,6 @@
 
 **Fix.** A round of an event with pre-cooling and selected devices appends an empty entry if the roster has none.
 
-**Limit.** A selected device that never confirms the cancel may have been curtailed, and so still earns the credit.
+That missed [two more cases](planned-precooling-pays-credits.md), whose fix replaced it.
 
 **Test.** `ResultParticipantsTest.listsNoParticipantOfACancelledEventThatPrecooledNoDevice`.

@@ -20,6 +20,6 @@ Only members with equal shapes are added, so a sum hides nothing. A sum that ove
 My first version lost the rule for faulty meters, because a sum has no impossible readings (`countsNoReadingOfAFaultyMeter`).
 
 **Cost.** A region reads its whole roster for each resource, which was not measured. A member with a rare pattern of missing days is a group of its own, and has the bias of its row in a result.
-The center's directory still chooses the region that measures a revenue meter, and gives `device_count`. A device that changes homes during the event counts whole for its first.
+The center's directory still chooses the region that measures a revenue meter, and gives `device_count`. The groups' own ratios were [a regression](market-group-has-own-ratio.md).
 
 **Test.** `MarketAgreementTest` checks the invariant in 60 seeded histories. `HourlyPerformanceTest.commitsOnlyTheDispatchedTime` has the gap and the rounding.

@@ -8,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.RangeSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.gridshed.center.log.CenterReplica;
@@ -37,25 +38,29 @@ import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.markets.proto.ResourceChange;
 import io.gridshed.core.markets.proto.ResourceTerms;
 import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.ResourceHomes;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.results.SummedLoad;
+import io.gridshed.core.results.proto.TimeRange;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.proto.MemberHomes;
 import io.gridshed.server.results.proto.SummedLoadRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -234,33 +239,40 @@ public final class MarketService {
     private MarketSettlement.Performance measureResource(
             EventRecord event, MarketResource resource, List<String> homeIds) {
         DeviceDirectory directory = replica.readState(CenterState::getDirectory);
-        SummedLoadRequest.Builder request = SummedLoadRequest.newBuilder()
-                .setEventId(event.getEventId())
-                .addAllMemberHomeIds(homeIds)
-                .setMethod(new SettlementMethod(requireNonNull(resource.source()), requireNonNull(resource.method()))
-                        .toString());
         HomeHistory history = replica.readState(CenterState::getHomeHistory);
-        long startMillis = event.getStartMillis();
+        boolean isPremises = resource.source() == MeterSource.PREMISES;
+        Set<String> regions = new TreeSet<>(event.getSharesMap().keySet());
+        Map<String, Map<List<TimeRange>, MemberHomes.Builder>> membersByRegion =
+                Maps.toMap(regions, _ -> new LinkedHashMap<>());
         int deviceCount = 0;
         for (String homeId : homeIds) {
-            List<Integer> devices = history.listDevices(homeId, startMillis);
-            if (resource.source() == MeterSource.PREMISES) {
-                deviceCount += Math.min(1, devices.size());
-                request.setFloorsExports(requireNonNull(resource.market()).floorsExports());
-                devices.stream()
-                        .min(Comparator.comparing(index -> directory
-                                .getOwnershipPeriods(index)
-                                .findOwner(startMillis)
-                                .isEmpty()))
-                        .ifPresent(index -> request.addDeviceIds(directory.getDeviceId(index))
-                                .addHomeIds(homeId));
-            } else {
-                deviceCount += devices.size();
+            Map<Integer, RangeSet<Long>> memberships = history.findMemberships(homeId);
+            int count = (int) memberships.values().stream()
+                    .filter(times -> times.contains(event.getStartMillis()))
+                    .count();
+            deviceCount += isPremises ? Math.min(1, count) : count;
+            var meterRegions = new MeterRegions(regions);
+            if (isPremises) {
+                memberships.forEach(
+                        (index, times) -> meterRegions.addDevice(times, directory.getOwnershipPeriods(index)));
             }
+            long homeHash = ResourceHomes.hashHomeId(homeId);
+            membersByRegion.forEach((region, members) -> members.computeIfAbsent(
+                            meterRegions.listExcludedTimes(region),
+                            times -> MemberHomes.newBuilder().addAllExcludedTimes(times))
+                    .addHomeHashes(homeHash));
         }
-        Map<String, SummedLoad> loads = Maps.toMap(
-                new TreeSet<>(event.getSharesMap().keySet()),
-                region -> RegionResultsClient.connectToRegion(context, region).computeSummedLoad(request.build()));
+        Map<String, SummedLoad> loads = Maps.toMap(regions, region -> {
+            SummedLoadRequest.Builder request = SummedLoadRequest.newBuilder()
+                    .setEventId(event.getEventId())
+                    .setMethod(
+                            new SettlementMethod(requireNonNull(resource.source()), requireNonNull(resource.method()))
+                                    .toString())
+                    .setFloorsExports(
+                            isPremises && requireNonNull(resource.market()).floorsExports());
+            requireNonNull(membersByRegion.get(region)).values().forEach(request::addMembers);
+            return RegionResultsClient.connectToRegion(context, region).computeSummedLoad(request.build());
+        });
         Hasher membersHash = Hashing.sha256().newHasher();
         homeIds.forEach(homeId -> membersHash.putString(homeId + "\n", UTF_8));
         return new MarketSettlement.Performance(

@@ -106,7 +106,8 @@ class HourlyPerformanceTest {
                 List.of(
                         new DispatchedPeriod(START.plusSeconds(100), START.plusSeconds(2700)),
                         new DispatchedPeriod(START.plusSeconds(7200), START.plusSeconds(10_700))),
-                new SinglePage(List.of(Participant.createMarketMeter(0, List.of(new IntervalRange(9, 24)), List.of()))),
+                new SinglePage(List.of(Participant.createMarketMeter(
+                        0, /* isBattery= */ false, List.of(new IntervalRange(9, 24)), List.of()))),
                 String::valueOf,
                 new InMemoryReadings(List.of(createReadings(0))),
                 /* floorsExports= */ false);
@@ -164,11 +165,11 @@ class HourlyPerformanceTest {
 
     private static List<Participant> createMembers(int... deviceIndexes) {
         return IntStream.of(deviceIndexes)
-                .mapToObj(index -> Participant.createMarketMeter(index, List.of(), List.of()))
+                .mapToObj(index -> Participant.createMarketMeter(index, /* isBattery= */ false, List.of(), List.of()))
                 .toList();
     }
 
-    private record SinglePage(List<Participant> members) implements ParticipantPages {
+    record SinglePage(List<Participant> members) implements ParticipantPages {
         @Override
         public int countPages() {
             return 1;

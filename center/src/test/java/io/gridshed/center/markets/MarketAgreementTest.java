@@ -57,14 +57,14 @@ class MarketAgreementTest {
                         1)
                 .withEventFacts(
                         hasPrecooling
-                                ? new EventFacts(PRECOOLING_INTERVAL_COUNT, 0, 0, List.of(), List.of(), true)
+                                ? new EventFacts(PRECOOLING_INTERVAL_COUNT, 0, 0, List.of(), List.of(), true, null)
                                 : EventFacts.NONE);
         List<Participant> members = new ArrayList<>();
         List<DeviceReadings> series = new ArrayList<>();
         for (int index = 0; index < 20; index++) {
             boolean hasEarlierEvent = random.nextInt(3) == 0;
             members.add(Participant.createMarketMeter(
-                    index, hasEarlierEvent ? List.of(EARLIER_EVENT) : List.of(), List.of()));
+                    index, /* isBattery= */ false, hasEarlierEvent ? List.of(EARLIER_EVENT) : List.of(), List.of()));
             series.add(createReadings(random, index, unitWh, hasEarlierEvent, hasPrecooling));
         }
         var readings = new InMemoryReadings(series);

@@ -44,6 +44,15 @@ public final class Precooling {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Returns whether a device was commanded to pre-cool at a time before the end or cancel of {@code event}. */
+    public static boolean hasStarted(RegionEvent event) {
+        long endMillis = new CommandTimes(event).getEndMillis();
+        return Iterables.any(
+                event.periods().getCohorts(),
+                cohort -> cohort.period().getIsPrecooling()
+                        && cohort.getStartMillis() < Math.min(endMillis, cohort.getLatestEndMillis()));
+    }
+
     /** Returns the {@code precool_start_millis} of a thermostat's command that is issued at {@code nowMillis}. */
     static long computeStartMillis(EventSpec spec, ShadowOrBuilder command, long nowMillis) {
         return getDurationMillis(spec) > 0

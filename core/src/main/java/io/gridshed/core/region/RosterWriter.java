@@ -70,15 +70,6 @@ final class RosterWriter {
                     event,
                     EventDesigns.findCandidates(round.hasDesign() ? round.getDesign() : round.getLateDesign()),
                     context);
-            // An event without entries reads as one of format version 5, in which every candidate takes part.
-            if (Precooling.getDurationMillis(event.getSpec()) > 0
-                    && !event.selectedDevices().isEmpty()
-                    && getSummary(event).entryCount == 0) {
-                appendEntry(
-                        event,
-                        RosterEntry.newBuilder().setEligibleDevices(Bitmaps.encodeBitmap(new RoaringBitmap())),
-                        context);
-            }
         }
     }
 
@@ -147,8 +138,12 @@ final class RosterWriter {
         }
     }
 
+    /** The start of pre-cooling counts too. An event without entries reads as one of format version 5, with every candidate. */
     private boolean isStartUnrecorded(RegionEvent event, EntryContext context) {
         long startMillis = event.getSpec().getStartMillis();
+        if (startMillis > context.timeMillis() && isPrecooling(event, context)) {
+            startMillis = Precooling.getFirstStartMillis(event);
+        }
         return startMillis <= context.timeMillis() && getSummary(event).lastCheckMillis < startMillis;
     }
 

@@ -120,6 +120,11 @@ public final class EventParticipants implements ParticipantPages {
                     strata.isLate(stratum) ? Math.clamp(surveyOffset, -rampInCount, windowCount) : -rampInCount);
             usedHoldoutCounts.add(RoaringBitmap.andCardinality(strata.getMembers(stratum), usedHoldout));
         }
+        // An event without a window pays its credits only for pre-cooling, so a plan to pre-cool is not enough there.
+        boolean hasPrecooling = windowCount == 0
+                ? Precooling.hasStarted(event)
+                : Precooling.getFirstStartMillis(event) < window.startMillis();
+        List<IntervalRange> occurrences = window.listOccurrences(event, intervalMillis);
         return new EventFacts(
                 rampInCount,
                 Math.toIntExact((window.rampOutEndMillis() - window.endMillis()) / intervalMillis),
@@ -128,7 +133,8 @@ public final class EventParticipants implements ParticipantPages {
                         : Math.clamp(Math.ceilDiv(window.endMillis() - cutMillis, intervalMillis), 0, windowCount),
                 firstIntervals,
                 usedHoldoutCounts,
-                Precooling.getFirstStartMillis(event) < window.startMillis() ? Boolean.TRUE : null);
+                hasPrecooling ? Boolean.TRUE : null,
+                occurrences.size() > 1 ? occurrences : null);
     }
 
     public int countParticipants() {

@@ -123,6 +123,22 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                 .toList();
     }
 
+    /** Returns the intervals in which {@code event} was in force, rounded outward, with offset 0 at this window's start. */
+    List<IntervalRange> listOccurrences(RegionEvent event, long intervalMillis) {
+        long windowCount = (endMillis - startMillis) / intervalMillis;
+        return EventParticipants.mergeRanges(listDispatchedPeriods(event).stream()
+                .map(period -> new IntervalRange(
+                        (int) Math.clamp(
+                                Math.floorDiv(period.start().toEpochMilli() - startMillis, intervalMillis),
+                                0,
+                                windowCount),
+                        (int) Math.clamp(
+                                Math.ceilDiv(period.end().toEpochMilli() - startMillis, intervalMillis),
+                                0,
+                                windowCount)))
+                .toList());
+    }
+
     /** Returns the intervals of the window that lie wholly in a pause. */
     static List<IntervalRange> listPauses(RegionEvent event, VerificationParameters parameters) {
         long windowStartMillis = parameters.windowStart().toEpochMilli();

@@ -107,11 +107,16 @@ final class GroupReadings implements ReadingLoader {
         }
     }
 
-    /** Returns whether the verifier uses no member's reading of a window interval, as with a faulty meter. The sum would not show that. */
+    /**
+     * Returns whether the verifier uses no member's reading of a window interval, as with a faulty meter. The sum would not show that.
+     * An excluded interval stays, because a pause has the adjustment periods of later dates.
+     */
     private boolean rejectsOffset(MeterGroup group, int offset) {
         return offset >= 0
                 && offset < windowIntervalCount
-                && !group.shape().usableOffsets().get(offset);
+                && !group.shape().usableOffsets().get(offset)
+                && group.shape().excludedIntervals().stream()
+                        .noneMatch(range -> range.start() <= offset && offset < range.end());
     }
 
     private int narrowSum(int groupIndex, long sumWh) {

@@ -15,7 +15,14 @@ public record InMemoryResult(List<ResultRow> rows, ResultSummary summary) {
     /** @param participants in ascending order of device index */
     public static InMemoryResult computeResult(
             VerificationParameters parameters, List<Participant> participants, ReadingLoader readings) {
-        var verifier = new Verifier(parameters);
+        return computeResult(parameters, new Verifier(parameters), participants, readings);
+    }
+
+    static InMemoryResult computeResult(
+            VerificationParameters parameters,
+            Verifier verifier,
+            List<Participant> participants,
+            ReadingLoader readings) {
         List<List<Participant>> pages = Lists.partition(participants, Verifier.PAGE_SIZE);
         List<ControlSums> controlSums = pages.stream()
                 .map(page -> verifier.sumControls(page, readings))

@@ -3,15 +3,21 @@ package io.gridshed.core.results;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.protocol.message.DeviceType;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,9 @@ public final class ResourceMembers implements ParticipantPages {
     private final Map<String, IntArrayList> devicesByHomeId = new HashMap<>();
     private final IntervalOwnership ownership;
 
+    /** The intervals that belong to a home outside the resource, or that another region measures. */
+    private final Int2ObjectMap<List<IntervalRange>> exclusionsByMeter = new Int2ObjectOpenHashMap<>();
+
     /** The other arguments are those of {@link HomeParticipants}. */
     public ResourceMembers(
             RegionEvent event,
@@ -51,7 +59,7 @@ public final class ResourceMembers implements ParticipantPages {
             VerificationParameters parameters,
             List<IntervalRange> creditedIntervals,
             IntFunction<List<ResultRow>> readPublishedPage,
-            Set<String> homeIds) {
+            ResourceHomes homes) {
         this.event = event;
         this.registry = registry;
         this.parameters = parameters;
@@ -61,14 +69,14 @@ public final class ResourceMembers implements ParticipantPages {
         var roster = new EventRoster(event, Strata.fromDesign(event.design()), registry, parameters);
         treated = roster.getTreatedDevices();
         var devices = new RoaringBitmap();
-        long startMillis = parameters.windowStart().toEpochMilli();
         roster.forEachMember(
                 RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()), readPublishedPage, (member, deviceIndex) -> {
-                    String homeId = member.getRecord().getHomeId();
-                    if (homeIds.contains(homeId)
-                            && (treated.contains(deviceIndex) || registry.isOwnedAt(deviceIndex, startMillis))) {
+                    if ((treated.contains(deviceIndex) || isOwnedInWindow(deviceIndex))
+                            && (isPremises
+                                    ? addHomeDevice(
+                                            deviceIndex, member.getRecord().getHomeId(), homes)
+                                    : addDeviceMeter(deviceIndex, member, homes))) {
                         devices.add(deviceIndex);
-                        addDevice(deviceIndex, homeId);
                     }
                 });
         ownership = new IntervalOwnership(event, otherEvents, devices, parameters);
@@ -108,17 +116,69 @@ public final class ResourceMembers implements ParticipantPages {
         return page;
     }
 
-    private void addDevice(int deviceIndex, String homeId) {
-        if (!isPremises) {
-            meters.add(deviceIndex);
-            return;
+    private boolean isOwnedInWindow(int deviceIndex) {
+        OwnershipPeriods periods = registry.getOwnershipPeriods(deviceIndex);
+        long timeMillis = parameters.windowStart().toEpochMilli();
+        while (!registry.isOwnedAt(deviceIndex, timeMillis)) {
+            timeMillis = periods.getNextChangeMillis(timeMillis);
+            if (timeMillis >= parameters.windowEnd().toEpochMilli()) {
+                return false;
+            }
         }
-        IntArrayList homeDevices = devicesByHomeId.computeIfAbsent(homeId, _ -> new IntArrayList(1));
-        if (homeDevices.isEmpty()) {
-            meters.add(deviceIndex);
+        return true;
+    }
+
+    /** Adds a device with the intervals that its row gives to {@code homes}, and returns false if it was in none of them. */
+    private boolean addDeviceMeter(int deviceIndex, RosterMember member, ResourceHomes homes) {
+        boolean hasFirstHome = homes.containsHome(member.getRecord().getHomeId());
+        RangeSet<Integer> changedOffsets = IntervalRange.toRangeSet(member.listOtherHomes().stream()
+                .filter(other -> homes.containsHome(other.homeId()) != hasFirstHome)
+                .map(OtherHome::intervals)
+                .toList());
+        return addMeter(deviceIndex, hasFirstHome ? changedOffsets : changedOffsets.complement());
+    }
+
+    /** Returns false if this region measures no interval of the home. An interval belongs to the region that has its start. */
+    private boolean addHomeDevice(int deviceIndex, String homeId, ResourceHomes homes) {
+        if (!devicesByHomeId.containsKey(homeId)) {
+            boolean isAdded = homes.findExcludedTimes(homeId)
+                    .map(times -> addMeter(
+                            deviceIndex,
+                            IntervalRange.toRangeSet(Lists.transform(
+                                    times,
+                                    range -> new IntervalRange(
+                                            findNextOffset(range.getStartMillis()),
+                                            findNextOffset(range.getEndMillis()))))))
+                    .orElse(false);
+            if (!isAdded) {
+                return false;
+            }
             homeIdsByMeter.put(deviceIndex, homeId);
         }
-        homeDevices.add(deviceIndex);
+        devicesByHomeId.computeIfAbsent(homeId, _ -> new IntArrayList(1)).add(deviceIndex);
+        return true;
+    }
+
+    /** Returns the first offset of the window whose interval starts at or after {@code timeMillis}, or else the window's end. */
+    private int findNextOffset(long timeMillis) {
+        return Math.clamp(
+                Math.ceilDiv(
+                        timeMillis - parameters.windowStart().toEpochMilli(), parameters.intervalSeconds() * 1000L),
+                0,
+                parameters.countWindowIntervals());
+    }
+
+    /** Adds a meter and returns true, unless {@code excludedOffsets} has the whole window. */
+    private boolean addMeter(int meterIndex, RangeSet<Integer> excludedOffsets) {
+        Range<Integer> window = Range.closedOpen(0, parameters.countWindowIntervals());
+        if (excludedOffsets.encloses(window)) {
+            return false;
+        }
+        meters.add(meterIndex);
+        if (excludedOffsets.intersects(window)) {
+            exclusionsByMeter.put(meterIndex, IntervalRange.fromRangeSet(excludedOffsets.subRangeSet(window)));
+        }
+        return true;
     }
 
     private Participant createHomeMeter(int meterIndex) {
@@ -141,12 +201,15 @@ public final class ResourceMembers implements ParticipantPages {
                 parameters.computeMeasuredRange().start());
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
-        ownership.addExclusions(unowned, intervalShares);
+        List<IntervalRange> foreign = EventParticipants.mergeRanges(
+                Iterables.concat(unowned, exclusionsByMeter.getOrDefault(meterIndex, List.of())));
+        ownership.addExclusions(foreign, intervalShares);
         ownership.addExclusions(creditedIntervals, intervalShares);
         return Participant.createMarketMeter(
                 meterIndex,
+                !isPremises && registry.getDeviceType(meterIndex) == DeviceType.BATTERY,
                 EventParticipants.mergeRanges(
-                        Iterables.concat(shares.excludedIntervals(), unowned, pauses, creditedIntervals)),
+                        Iterables.concat(shares.excludedIntervals(), foreign, pauses, creditedIntervals)),
                 intervalShares);
     }
 }

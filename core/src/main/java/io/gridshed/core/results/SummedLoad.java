@@ -3,6 +3,7 @@ package io.gridshed.core.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.gridshed.core.verification.InputShape;
@@ -10,6 +11,7 @@ import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.ResourceSums;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
@@ -30,7 +32,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The load and baseline of a resource's members in an event's window. The verifier measures the members of each {@link InputShape}
- * as one meter, because selecting each member's own highest days would bias the total upward.
+ * as one meter, because selecting each member's own highest days would bias the total upward. All groups share one adjustment ratio.
  *
  * @param measuredDeviceCount the members that have a baseline, and a reading that belongs to the event
  * @param selectedDays those of the largest measured group, as is {@code adjustment}
@@ -78,7 +80,7 @@ public record SummedLoad(
         List<MeterGroup> groups = groupMembers(parameters, members, loader);
         while (true) {
             var readings = new GroupReadings(groups, parameters.countWindowIntervals(), loader, floorsExports);
-            InMemoryResult result = InMemoryResult.computeResult(parameters, createParticipants(groups), readings);
+            InMemoryResult result = measureGroups(parameters, dispatchedPeriods, groups, readings);
             if (readings.getOverflowedGroups().isEmpty()) {
                 return summarizeGroups(parameters, dispatchedPeriods, groups, result, getMemberId);
             }
@@ -108,13 +110,37 @@ public record SummedLoad(
         return List.copyOf(groups.values());
     }
 
-    private static List<Participant> createParticipants(List<MeterGroup> groups) {
-        return IntStream.range(0, groups.size())
-                .mapToObj(index -> Participant.createMarketMeter(
-                        index,
-                        groups.get(index).shape().excludedIntervals(),
-                        groups.get(index).shape().intervalShares()))
+    private static InMemoryResult measureGroups(
+            VerificationParameters parameters,
+            List<DispatchedPeriod> dispatchedPeriods,
+            List<MeterGroup> groups,
+            ReadingLoader readings) {
+        List<Participant> meters = IntStream.range(0, groups.size())
+                .mapToObj(index -> groups.get(index).shape().createMeter(index))
                 .toList();
+        var verifier = new Verifier(parameters, new ResourceSums(sumDispatchedMillis(parameters, dispatchedPeriods)));
+        // A sum does not show that its members are faulty, but their shape does.
+        List<Participant> usableMeters = meters.stream()
+                .filter(meter ->
+                        !groups.get(meter.deviceIndex()).shape().usableOffsets().isEmpty())
+                .toList();
+        Lists.partition(usableMeters, Verifier.PAGE_SIZE)
+                .forEach(page -> verifier.sumAdjustmentPeriods(page, readings));
+        return InMemoryResult.computeResult(parameters, verifier, meters, readings);
+    }
+
+    /** Returns, by offset, for how long the event was in force in each interval of the window. */
+    private static long[] sumDispatchedMillis(VerificationParameters parameters, List<DispatchedPeriod> periods) {
+        return IntStream.range(0, parameters.countWindowIntervals())
+                .mapToLong(offset -> {
+                    long startMillis = parameters.computeIntervalStart(offset).toEpochMilli();
+                    long endMillis = parameters.computeIntervalStart(offset + 1).toEpochMilli();
+                    return periods.stream()
+                            .mapToLong(period -> Math.clamp(period.end.toEpochMilli(), startMillis, endMillis)
+                                    - Math.clamp(period.start.toEpochMilli(), startMillis, endMillis))
+                            .sum();
+                })
+                .toArray();
     }
 
     private static SummedLoad summarizeGroups(

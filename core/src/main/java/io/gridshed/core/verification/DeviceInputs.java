@@ -31,10 +31,12 @@ final class DeviceInputs {
     final Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
 
     private final IntervalRange comparedRange;
+    private final @Nullable ResourceSums resource;
 
     DeviceInputs(Verifier verifier, PageReadings readings) {
         this.readings = readings;
         parameters = verifier.parameters;
+        resource = verifier.resource;
         positions = verifier.methodCalendar.positions;
         credit = new DeviceCredit(positions, parameters.countAdjustedIntervals());
         comparedRange = parameters.computeComparedRange();
@@ -116,18 +118,30 @@ final class DeviceInputs {
     /** Applies a day-matching method. A battery is metered directly instead. */
     Estimate matchDays(BaselineMethod method, ProfileBuilder profiles, Participant participant) {
         ProfileBuilder builder = participant.hasBatteryType() ? averageProfiles : profiles;
-        return adjustProfile(
-                participant.hasBatteryType() ? BaselineMethod.DIRECT_METERING : method,
-                builder.calendar,
-                readDevice(builder, participant));
+        BaselineMethod ownMethod = participant.hasBatteryType() ? BaselineMethod.DIRECT_METERING : method;
+        List<Estimate> estimates = EventDay.readDays(this, builder, participant).stream()
+                .map(day -> adjustProfile(
+                        ownMethod, day.builder().calendar, day.builder().buildProfile(), day.readings()))
+                .toList();
+        if (estimates.stream().anyMatch(estimate -> estimate.baseline() != null)) {
+            flags.remove(ResultFlag.INSUFFICIENT_HISTORY);
+        }
+        return estimates.size() == 1 ? estimates.getFirst() : EventDay.joinEstimates(builder.calendar, estimates);
     }
 
     Estimate adjustProfile(BaselineMethod method, RuleCalendar calendar, @Nullable Profile profile) {
+        return adjustProfile(method, calendar, profile, eventDayValues);
+    }
+
+    private Estimate adjustProfile(
+            BaselineMethod method, RuleCalendar calendar, @Nullable Profile profile, long[] values) {
         if (profile == null) {
             flags.add(ResultFlag.INSUFFICIENT_HISTORY);
             return new Estimate(method, null, List.of(), "", null);
         }
-        SameDayAdjustment adjustment = SameDayAdjustment.computeAdjustment(calendar, profile.values(), eventDayValues);
+        SameDayAdjustment adjustment = resource != null && ResourceSums.sharesAdjustment(calendar)
+                ? resource.computeAdjustment(calendar, values)
+                : SameDayAdjustment.computeAdjustment(calendar, profile.values(), values);
         if (adjustment == null) {
             flags.add(ResultFlag.UNADJUSTED);
             adjustment = SameDayAdjustment.NONE;

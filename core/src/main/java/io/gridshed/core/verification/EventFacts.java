@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstIntervals by stratum, the offset of the first interval that is measured; empty without strata
  * @param usedHoldoutCounts by stratum, the devices of the minimum holdout that the event selected; empty without strata
  * @param hasPrecooling true if the ramp-in has added load, and so serves for no same-day adjustment; otherwise absent
+ * @param occurrences the intervals in which the event was in force, if it had a pause; absent before method version 5
  */
 public record EventFacts(
         int rampInIntervalCount,
@@ -22,7 +23,8 @@ public record EventFacts(
         int unfinishedIntervalCount,
         List<Integer> firstIntervals,
         List<Integer> usedHoldoutCounts,
-        @Nullable Boolean hasPrecooling)
+        @Nullable Boolean hasPrecooling,
+        @Nullable List<IntervalRange> occurrences)
         implements Serializable {
     public static final EventFacts NONE = new EventFacts(0, 0, 0, List.of(), List.of());
 
@@ -46,7 +48,8 @@ public record EventFacts(
                 unfinishedIntervalCount,
                 firstIntervals,
                 usedHoldoutCounts,
-                null);
+                /* hasPrecooling= */ null,
+                /* occurrences= */ null);
     }
 
     /**
@@ -70,6 +73,12 @@ public record EventFacts(
 
     EventFacts withFinishedWindow() {
         return new EventFacts(
-                rampInIntervalCount, rampOutIntervalCount, 0, firstIntervals, usedHoldoutCounts, hasPrecooling);
+                rampInIntervalCount,
+                rampOutIntervalCount,
+                0,
+                firstIntervals,
+                usedHoldoutCounts,
+                hasPrecooling,
+                occurrences);
     }
 }

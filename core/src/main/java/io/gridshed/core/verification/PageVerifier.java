@@ -26,7 +26,8 @@ final class PageVerifier {
         parameters = verifier.parameters;
         device = new DeviceInputs(verifier, readings);
         positions = device.positions;
-        treatedSums = new TreatedSums(parameters);
+        treatedSums =
+                new TreatedSums(parameters, verifier.resource == null ? null : verifier.resource.dispatchedMillis);
         Map<StratumKey, ControlSums> controlSums = Maps.uniqueIndex(sumsByStratum, ControlSums::key);
         controlGroup = parameters.usesFirstMethodVersion()
                 ? new ControlGroupVersion1(device, controlSums)

@@ -76,13 +76,13 @@ public record Participant(
 
     /** Describes a member of a market resource, or a sum of members. It is credited whichever its arm. */
     public static Participant createMarketMeter(
-            int index, List<IntervalRange> excludedIntervals, List<IntervalShare> intervalShares) {
+            int index, boolean isBattery, List<IntervalRange> excludedIntervals, List<IntervalShare> intervalShares) {
         return new Participant(
                 "",
                 index,
                 "",
                 "",
-                "",
+                isBattery ? BATTERY_TYPE : "",
                 0,
                 /* treated= */ true,
                 "",

@@ -28,6 +28,10 @@ final class ProfileBuilder {
     private record EligibleDay(int daysAgo, long rankingEnergy, long[] values) {}
 
     final RuleCalendar calendar;
+
+    /** Those of {@link RuleCalendar#dayCalendars}. */
+    final List<ProfileBuilder> dayBuilders;
+
     private final PageReadings readings;
     private final long[] @Nullable [] valuesByDaysAgo = new long[VerificationParameters.MAX_LOOK_BACK_DAYS + 1][];
     private final long[] profileValues;
@@ -35,6 +39,9 @@ final class ProfileBuilder {
     ProfileBuilder(RuleCalendar calendar, PageReadings readings) {
         this.calendar = calendar;
         this.readings = readings;
+        dayBuilders = calendar.dayCalendars.stream()
+                .map(day -> new ProfileBuilder(day, readings))
+                .toList();
         profileValues = new long[calendar.positionCount];
     }
 

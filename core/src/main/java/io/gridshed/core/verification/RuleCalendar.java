@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
@@ -46,11 +47,33 @@ final class RuleCalendar {
     /** The interval offset of each position. */
     final int[] eventDayOffsets;
 
+    /** Where {@link #parameters} has its window, in the offsets of the whole event. */
+    final IntervalRange window;
+
+    /** The number of local dates from the start of the whole event to that of {@link #window}. */
+    final int elapsedDayCount;
+
+    /** If occurrences start on several dates, the calendar of each date, because each has its own type and weather. Otherwise empty. */
+    final List<RuleCalendar> dayCalendars;
+
     /** Appends every day that the rule can read to {@code allDays}, at the day's slot. */
     RuleCalendar(DayMatchingRule rule, VerificationParameters parameters, List<ReferenceDay> allDays) {
+        this(rule, parameters, parameters, allDays);
+    }
+
+    private RuleCalendar(
+            DayMatchingRule rule,
+            VerificationParameters wholeEvent,
+            VerificationParameters parameters,
+            List<ReferenceDay> allDays) {
         this.rule = rule;
         this.parameters = parameters;
         eventDate = LocalDate.ofInstant(parameters.windowStart(), parameters.timeZone());
+        window = new IntervalRange(
+                wholeEvent.computeIntervalOffset(parameters.windowStart()),
+                wholeEvent.computeIntervalOffset(parameters.windowEnd()));
+        elapsedDayCount = (int) ChronoUnit.DAYS.between(
+                LocalDate.ofInstant(wholeEvent.windowStart(), wholeEvent.timeZone()), eventDate);
         positions = Positions.computePositions(parameters);
         IntervalRange measured = parameters.computeComparedRange();
         eventDayOffsets = IntStream.concat(
@@ -64,17 +87,19 @@ final class RuleCalendar {
         selection = eventDayType == DayType.WEEKDAY ? rule.weekdaySelection() : rule.weekendSelection();
         boolean isNyisoWeekday = rule.screening() == Screening.NYISO && eventDayType == DayType.WEEKDAY;
         boolean acceptsSubstitutes = rule.screening() == Screening.CAISO || rule.screening() == Screening.PJM;
-        for (int daysAgo = 1; daysAgo <= Math.min(rule.lookBackDays(), parameters.lookBackDays()); daysAgo++) {
+        int maxDaysAgo = Math.min(rule.lookBackDays(), elapsedDayCount + parameters.lookBackDays());
+        for (int daysAgo = elapsedDayCount + 1; daysAgo <= maxDaysAgo; daysAgo++) {
             LocalDate date = eventDate.minusDays(daysAgo);
             boolean isComparable = getDayType(date) == eventDayType && has24Hours(date);
-            if (overlapsOwnEvent(daysAgo)) {
+            if (overlapsOwnEvent(wholeEvent, daysAgo)) {
                 continue;
             }
             boolean isEventDay = touchesEventDay(date);
             if (isNyisoWeekday) {
                 ReferenceDay day = addDay(daysAgo, shiftOffsets(daysAgo), allDays);
                 peakDays.add(day);
-                boolean precedesEvent = daysAgo == 1 || parameters.eventDays().contains(date.plusDays(1));
+                boolean precedesEvent =
+                        daysAgo == elapsedDayCount + 1 || parameters.eventDays().contains(date.plusDays(1));
                 if (isComparable && !isEventDay && !precedesEvent) {
                     candidateDays.add(day);
                 }
@@ -82,11 +107,15 @@ final class RuleCalendar {
                 (isEventDay ? substituteDays : candidateDays).add(addDay(daysAgo, shiftOffsets(daysAgo), allDays));
             }
         }
+        dayCalendars = parameters.splitByDate().stream()
+                .map(day -> new RuleCalendar(rule, parameters, day, allDays))
+                .toList();
     }
 
     /** Returns whether the window and its ramps, {@code daysAgo} days earlier, reach the event's own ramp-in. */
-    private boolean overlapsOwnEvent(int daysAgo) {
-        Instant rampInStart = parameters.computeIntervalStart(positions.rampInStart() - positions.windowStart());
+    private boolean overlapsOwnEvent(VerificationParameters wholeEvent, int daysAgo) {
+        Instant rampInStart = wholeEvent.computeIntervalStart(
+                wholeEvent.computeMeasuredRange().start());
         Instant rampOutEnd = parameters.computeIntervalStart(positions.reboundStart() - positions.windowStart());
         return parameters.resolveMethodVersion() >= 3
                 && rampOutEnd
@@ -151,7 +180,7 @@ final class RuleCalendar {
         ReferenceDay day = new ReferenceDay(
                 allDays.size(),
                 daysAgo,
-                new IntervalRange(start, extent.getMax() + 1),
+                new IntervalRange(window.start() + start, window.start() + extent.getMax() + 1),
                 relativeOffsets,
                 new IntervalRange(dayStart - start, dayEnd - start));
         allDays.add(day);

@@ -3,7 +3,9 @@ package io.gridshed.core.verification;
 import static io.gridshed.core.verification.PageReadings.MISSING;
 
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Unrounded sums over the credited intervals of the treated devices, and the residuals of their controls. Not thread-safe. */
 public final class TreatedSums implements Serializable {
@@ -24,7 +26,15 @@ public final class TreatedSums implements Serializable {
     private double squaredControlResidualSum;
     private long controlIntervalCount;
 
+    /** By offset, the weights by which a long row's shed is divided in the window; null for equal ones. */
+    private final transient long @Nullable [] rowWeights;
+
     public TreatedSums(VerificationParameters parameters) {
+        this(parameters, /* rowWeights= */ null);
+    }
+
+    TreatedSums(VerificationParameters parameters, long @Nullable [] rowWeights) {
+        this.rowWeights = rowWeights;
         positions = Positions.computePositions(parameters);
         baselineWh = new double[positions.measuredCount()];
         loadWh = new double[positions.measuredCount()];
@@ -111,8 +121,14 @@ public final class TreatedSums implements Serializable {
             rowShedWh += shedWh;
         }
         int firstPosition = Math.max(row.start(), positions.windowStart());
-        for (int position = firstPosition; position < firstPosition + windowCount; position++) {
-            baselineWh[position] += rowShedWh / windowCount;
+        int firstOffset = firstPosition - positions.windowStart();
+        long[] weights = rowWeights == null
+                ? new long[0]
+                : Arrays.copyOfRange(rowWeights, firstOffset, firstOffset + windowCount);
+        long weightSum = Arrays.stream(weights).sum();
+        for (int index = 0; index < windowCount; index++) {
+            baselineWh[firstPosition + index] +=
+                    weightSum == 0 ? rowShedWh / windowCount : rowShedWh * (double) weights[index] / (double) weightSum;
         }
         sharedRowShedWh += (1 - share) * rowShedWh;
         // A rebound returns at most what the window and its ramps have shed.

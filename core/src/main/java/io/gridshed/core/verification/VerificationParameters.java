@@ -1,6 +1,7 @@
 package io.gridshed.core.verification;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableSortedSet;
 import io.gridshed.core.readings.LongRow;
@@ -11,6 +12,8 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +167,40 @@ public record VerificationParameters(
     public int countWindowDates() {
         LocalDate lastDate = LocalDate.ofInstant(windowEnd.minusMillis(1), timeZone);
         return 1 + (int) Math.max(0, ChronoUnit.DAYS.between(LocalDate.ofInstant(windowStart, timeZone), lastDate));
+    }
+
+    /** Returns parameters for the occurrences that start on each local date, or none unless there are several such dates. */
+    List<VerificationParameters> splitByDate() {
+        EventFacts facts = resolveEventFacts();
+        Map<LocalDate, IntervalRange> windowsByDate = new TreeMap<>();
+        for (IntervalRange occurrence : requireNonNullElse(facts.occurrences(), List.<IntervalRange>of())) {
+            windowsByDate.merge(
+                    LocalDate.ofInstant(computeIntervalStart(occurrence.start()), timeZone),
+                    occurrence,
+                    (first, last) -> new IntervalRange(first.start(), last.end()));
+        }
+        return windowsByDate.size() < 2
+                ? List.of()
+                : windowsByDate.values().stream()
+                        .map(window -> new VerificationParameters(
+                                method,
+                                computeIntervalStart(window.start()),
+                                computeIntervalStart(window.end()),
+                                intervalSeconds,
+                                timeZone,
+                                holidays,
+                                eventDays,
+                                lookBackDays,
+                                minimumControlCount,
+                                methodVersion,
+                                new EventFacts(
+                                        window.start() == 0 ? facts.rampInIntervalCount() : 0,
+                                        facts.rampOutIntervalCount(),
+                                        0,
+                                        List.of(),
+                                        List.of()),
+                                source))
+                        .toList();
     }
 
     /** Returns the offsets of the ramp-in, the window, the ramp-out and the rebound period. */

@@ -1,5 +1,7 @@
 package io.gridshed.core.verification;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -38,6 +40,7 @@ public final class Verifier {
             @Nullable List<@Nullable Double> rampInBaselineWh) {}
 
     final VerificationParameters parameters;
+    final @Nullable ResourceSums resource;
     final RuleCalendar methodCalendar;
     final RuleCalendar averageCalendar;
     /** The fallback of {@code control_group}; for other methods, the method's own calendar. */
@@ -46,7 +49,13 @@ public final class Verifier {
     private final List<ReferenceDay> days = new ArrayList<>();
 
     public Verifier(VerificationParameters parameters) {
+        this(parameters, /* resource= */ null);
+    }
+
+    /** @param resource if the participants are the groups of one market resource. It is not thread-safe. */
+    public Verifier(VerificationParameters parameters, @Nullable ResourceSums resource) {
         this.parameters = parameters;
+        this.resource = resource;
         DayMatchingRule rule = DayMatchingRule.getRule(parameters.method());
         DayMatchingRule averageRule = DayMatchingRule.getRule(BaselineMethod.AVERAGE_10);
         methodCalendar = new RuleCalendar(rule, parameters, days);
@@ -63,7 +72,8 @@ public final class Verifier {
 
     /** Returns whether the look-back has as many baseline days as the method selects from. */
     public boolean hasFullSelection() {
-        return methodCalendar.candidateDays.size() >= methodCalendar.selection.latestCount();
+        return (methodCalendar.dayCalendars.isEmpty() ? List.of(methodCalendar) : methodCalendar.dayCalendars)
+                .stream().allMatch(calendar -> calendar.candidateDays.size() >= calendar.selection.latestCount());
     }
 
     public List<ControlSums> sumControls(List<Participant> page, ReadingLoader loader) {
@@ -90,6 +100,20 @@ public final class Verifier {
         var device = new DeviceInputs(this, createPageReadings(page, loader));
         page.forEach(
                 participant -> consumer.accept(InputShape.readShape(device, participant), participant.deviceIndex()));
+    }
+
+    /** Adds the adjustment periods of {@code page} to the resource's sums. Call it on every page before {@link #computeRows}. */
+    public void sumAdjustmentPeriods(List<Participant> page, ReadingLoader loader) {
+        if (!ResourceSums.sharesAdjustment(methodCalendar)) {
+            return;
+        }
+        var device = new DeviceInputs(this, createPageReadings(page, loader));
+        for (Participant participant : page) {
+            if (!participant.hasBatteryType()) {
+                device.selectDevice(participant);
+                EventDay.readDays(device, device.methodProfiles, participant).forEach(requireNonNull(resource)::addDay);
+            }
+        }
     }
 
     private PageVerifier createPageVerifier(

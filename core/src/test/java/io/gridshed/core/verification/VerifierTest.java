@@ -81,7 +81,8 @@ class VerifierTest {
         friday.eventFacts = new EventFacts(2, 0, 0, List.of(), List.of());
         assertThat(friday.computeRow(CAISO_10_IN_10).shedWh()).isGreaterThan(2007);
 
-        friday.eventFacts = new EventFacts(2, 0, 0, List.of(), List.of(), /* hasPrecooling= */ true);
+        friday.eventFacts =
+                new EventFacts(2, 0, 0, List.of(), List.of(), /* hasPrecooling= */ true, /* occurrences= */ null);
 
         assertThat(friday.computeRow(CAISO_10_IN_10).shedWh()).isEqualTo(2007);
     }

@@ -11,6 +11,7 @@ import io.gridshed.core.results.HomeParticipants;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.ParticipantPages;
+import io.gridshed.core.results.ResourceHomes;
 import io.gridshed.core.results.ResourceMembers;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.verification.MeterSource;
@@ -27,7 +28,6 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -143,7 +143,7 @@ final class VersionCalculator implements AutoCloseable {
 
     /** @param versions the event's, oldest first */
     ResourceMembers findMembers(
-            ControlCut cut, VerificationParameters parameters, List<PublishedVersion> versions, Set<String> homeIds) {
+            ControlCut cut, VerificationParameters parameters, List<PublishedVersion> versions, ResourceHomes homes) {
         return new ResourceMembers(
                 cut.event,
                 cut.otherEvents,
@@ -151,7 +151,7 @@ final class VersionCalculator implements AutoCloseable {
                 parameters,
                 cut.lost.listCreditedIntervals(parameters),
                 createPageReader(versions),
-                homeIds);
+                homes);
     }
 
     private static IntFunction<List<ResultRow>> createPageReader(List<PublishedVersion> versions) {
@@ -222,6 +222,9 @@ final class VersionCalculator implements AutoCloseable {
                 .flatMap(other -> other.listDates(region.timeZone()).stream())
                 .filter(date -> isInLookBack(date, eventDate) && (crossesMidnight || !date.equals(eventDate)))
                 .toList();
+        List<LocalDate> windowDates = EventWindow.listDispatchedPeriods(event).stream()
+                .map(period -> LocalDate.ofInstant(period.start(), region.timeZone()))
+                .toList();
 
         return new VerificationParameters(
                 method.method(),
@@ -230,7 +233,7 @@ final class VersionCalculator implements AutoCloseable {
                 gridSeconds,
                 region.timeZone(),
                 region.holidays().stream()
-                        .filter(date -> isInLookBack(date, eventDate))
+                        .filter(date -> isInLookBack(date, eventDate) || windowDates.contains(date))
                         .toList(),
                 eventDays,
                 versions.stream()

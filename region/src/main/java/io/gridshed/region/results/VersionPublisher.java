@@ -5,8 +5,6 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.gridshed.client.config.RegionConfig;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.Coverage;
@@ -16,6 +14,7 @@ import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RegionalView;
+import io.gridshed.core.results.ResourceHomes;
 import io.gridshed.core.results.ResourceMembers;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
@@ -47,10 +46,8 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -162,8 +159,11 @@ final class VersionPublisher implements AutoCloseable {
             VersionCalculator.ControlCut cut = calculator.captureCut(request.getEventId(), this::hasLostVersions);
             StoredReadings readings = openViewReadings(cut, SettlementMethod.parseName(request.getMethod()));
             VerificationParameters parameters = readings.parameters();
-            ResourceMembers members = calculator.findMembers(
-                    cut, parameters, store.getVersions(request.getEventId()), listMeasuredHomes(request, parameters));
+            var homes = new ResourceHomes();
+            request.getMembersList()
+                    .forEach(listed -> homes.addHomes(listed.getHomeHashesList(), listed.getExcludedTimesList()));
+            ResourceMembers members =
+                    calculator.findMembers(cut, parameters, store.getVersions(request.getEventId()), homes);
             ReadingSource meters = parameters.resolveSource() == MeterSource.DEVICES
                     ? source
                     : premises.createHomeSource(parameters.intervalSeconds(), members::getMemberId);
@@ -176,20 +176,6 @@ final class VersionPublisher implements AutoCloseable {
                             meters, first, end, members.getMeters().selectRange(first, end), range),
                     request.getFloorsExports());
         });
-    }
-
-    /** Returns the request's homes, without those whose revenue meter another region measures. */
-    private Set<String> listMeasuredHomes(SummedLoadRequest request, VerificationParameters parameters) {
-        DeviceRegistry registry = control.getState().getRegistry();
-        Set<String> homeIds = new HashSet<>(request.getMemberHomeIdsList());
-        for (int position = 0; position < request.getHomeIdsCount(); position++) {
-            int index = registry.findDeviceIndex(request.getDeviceIds(position));
-            if (index == DeviceIdTable.NOT_FOUND
-                    || !registry.isOwnedAt(index, parameters.windowStart().toEpochMilli())) {
-                homeIds.remove(request.getHomeIds(position));
-            }
-        }
-        return homeIds;
     }
 
     private StoredReadings openViewReadings(VersionCalculator.ControlCut cut, SettlementMethod method) {

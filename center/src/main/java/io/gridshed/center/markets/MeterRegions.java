@@ -1,0 +1,54 @@
+package io.gridshed.center.markets;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.results.proto.TimeRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Decides which of an event's regions measures one home's revenue meter at each time: the owner of its first device among them. */
+final class MeterRegions {
+    private final Set<String> eventRegions;
+    private final Map<String, RangeSet<Long>> timesByRegion = new HashMap<>();
+
+    MeterRegions(Set<String> eventRegions) {
+        this.eventRegions = eventRegions;
+    }
+
+    /** @param membership the times at which the device was in the home */
+    void addDevice(RangeSet<Long> membership, OwnershipPeriods periods) {
+        for (long startMillis = 0; startMillis < periods.getEndMillis(); ) {
+            long endMillis = periods.getNextChangeMillis(startMillis);
+            String region = periods.findOwner(startMillis).orElseThrow();
+            if (eventRegions.contains(region)) {
+                RangeSet<Long> times =
+                        TreeRangeSet.create(membership.subRangeSet(Range.closedOpen(startMillis, endMillis)));
+                timesByRegion.values().forEach(times::removeAll);
+                timesByRegion
+                        .computeIfAbsent(region, _ -> TreeRangeSet.create())
+                        .addAll(times);
+            }
+            startMillis = endMillis;
+        }
+    }
+
+    /** Returns the times in which another region than {@code region} measures the meter. */
+    List<TimeRange> listExcludedTimes(String region) {
+        RangeSet<Long> excluded = TreeRangeSet.create();
+        timesByRegion.forEach((other, times) -> {
+            if (!other.equals(region)) {
+                excluded.addAll(times);
+            }
+        });
+        return excluded.asRanges().stream()
+                .map(range -> TimeRange.newBuilder()
+                        .setStartMillis(range.lowerEndpoint())
+                        .setEndMillis(range.upperEndpoint())
+                        .build())
+                .toList();
+    }
+}

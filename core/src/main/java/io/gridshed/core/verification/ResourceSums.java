@@ -1,0 +1,58 @@
+package io.gridshed.core.verification;
+
+import static io.gridshed.core.verification.PageReadings.MISSING;
+
+import io.gridshed.core.verification.DayMatchingRule.Adjustment;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the groups of one market resource have in common. A ratio of a small group's own loads can have any size, so the adjustment
+ * ratio is that of the sum of all groups that have the adjustment period. Not thread-safe.
+ */
+public final class ResourceSums {
+    private record AdjustmentSums(long[] profile, long[] readings) {}
+
+    /** By offset, for how long the event was in force. */
+    final long[] dispatchedMillis;
+
+    private final Map<IntervalRange, AdjustmentSums> sumsByWindow = new HashMap<>();
+
+    public ResourceSums(long[] dispatchedMillis) {
+        this.dispatchedMillis = dispatchedMillis.clone();
+    }
+
+    /** The groups' own addends already sum to the resource's. */
+    static boolean sharesAdjustment(RuleCalendar calendar) {
+        return calendar.rule.adjustment() instanceof Adjustment.UnboundedRatio
+                || calendar.rule.adjustment() instanceof Adjustment.BoundedRatio;
+    }
+
+    void addDay(EventDay day) {
+        ProfileBuilder.Profile profile = day.builder().buildProfile();
+        if (profile == null || !day.hasAdjustmentReadings()) {
+            return;
+        }
+        RuleCalendar calendar = day.builder().calendar;
+        AdjustmentSums sums = sumsByWindow.computeIfAbsent(
+                calendar.window,
+                _ -> new AdjustmentSums(new long[calendar.positionCount], new long[calendar.positionCount]));
+        for (int position = calendar.positions.measuredCount(); position < calendar.positionCount; position++) {
+            sums.profile[position] += profile.values()[position];
+            sums.readings[position] += day.readings()[position];
+        }
+    }
+
+    /** Returns the resource's ratio for a group's {@code readings}, or null if one of those is missing or the ratio is undefined. */
+    @Nullable
+    SameDayAdjustment computeAdjustment(RuleCalendar calendar, long[] readings) {
+        AdjustmentSums sums = sumsByWindow.get(calendar.window);
+        return sums == null
+                        || ProfileBuilder.sumValues(
+                                        readings, calendar.positions.measuredCount(), calendar.positionCount)
+                                == MISSING
+                ? null
+                : SameDayAdjustment.computeAdjustment(calendar, sums.profile, sums.readings);
+    }
+}
