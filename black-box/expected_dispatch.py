@@ -102,4 +102,4 @@ class ShareBounds:
             )
             for device_id in selected_ids
         ]
-        return max(finish_time, *release_times) > self.history.creates[event_id].start_time
+        return bool(max(finish_time, *release_times) > self.history.creates[event_id].start_time)
