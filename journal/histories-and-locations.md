@@ -45,3 +45,13 @@ These were decided by reasoning. Only the last was built.
 
 The logs still fill an empty location by themselves, since they are not the only copy there and a refusal would protect less. An abandoned location keeps its marker until it is deleted;
 a node that still uses it can move a partition there, which `--verify` reports and `archive adopt` copies.
+
+## What no surviving copy has
+
+Both were decided by reasoning, and have a test in `SiteLossTest` that is expected to fail.
+
+**A lost region's own cancels and exemptions.** A region that reaches neither the archive nor the center must still acknowledge them, and then has the only copy. Answering `pending` would break that promise, and save nothing.
+So the rebuild cancels every begun event, and requires `--exemptions-reconciled`.
+
+**A revocation after a backup.** A return to the backup cannot tell a revoked token from a valid one. Revoking the listed tokens would miss those that were issued and revoked later, since nodes need no list to accept one.
+Only a new token secret covers both. If the restore retired the old one itself, the grid operator's and the call center's tokens would stop with it, so it remains the operator's step.

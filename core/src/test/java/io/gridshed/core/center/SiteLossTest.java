@@ -456,6 +456,24 @@ class SiteLossTest {
                 .isTrue();
     }
 
+    @Test
+    @ExpectedToFail(value = "Nothing that survives has the revocation", withExceptions = AssertionError.class)
+    void refusesATokenThatWasRevokedAfterTheBackup() {
+        OperatorRequest.Builder issue = OperatorRequest.newBuilder();
+        issue.getIssueTokenBuilder().setTokenId("t-1");
+        center.submitRequest(issue);
+        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("t-1"));
+
+        center.state = new CenterState(new ResultVersionChains());
+        backup.forEach(center.state::restoreRecord);
+        center.state.recoverFromCells(
+                new CenterRecovery.Inputs(Map.of(), Set.of(), center.nowMillis, /* isBackup= */ true));
+
+        assertThat(center.state.getPolicies().findToken("t-1").orElseThrow().getIsRevoked())
+                .isTrue();
+    }
+
     private long getShadowEpoch(String region) {
         return center.getCell(region).getShadows().getEpoch(center.getCellIndex(region, "d1"));
     }

@@ -304,6 +304,14 @@ public final class LocalOperations {
                 : Optional.empty();
     }
 
+    private boolean hasRampLimit(String eventId) {
+        return state.findEvent(eventId)
+                .map(RegionEvent::getSpec)
+                .filter(spec -> spec.getRampShareWattsPerMinute() > 0
+                        || spec.getReturnLimits().getMaxRampWattsPerMinute() > 0)
+                .isPresent();
+    }
+
     private boolean isNewRequest(LocalAction.Builder action) {
         return state.findAuditRecord(action.getRequestId()).isEmpty();
     }
@@ -376,6 +384,12 @@ public final class LocalOperations {
         // The first action with a request identifier decides, so this one took effect only if it equals that one.
         LocalAction.Builder recorded =
                 state.findAuditRecord(action.getRequestId()).orElseThrow().getAction().toBuilder();
+        if (recorded.hasCancel()
+                && action.getCancel().getIsRampLimited()
+                && recorded.getCancel().getEventIdsList().stream().noneMatch(this::hasRampLimit)) {
+            // Releases without ramp limits did not record the field, which has no effect on such events.
+            recorded.getCancelBuilder().setIsRampLimited(true);
+        }
         if (recorded.getCancel().getIsForAllEvents()) {
             recorded.getCancelBuilder().clearEventIds();
         } else if (recorded.getCancel().getEventIdsCount() > 1) {

@@ -4,10 +4,12 @@ import static io.gridshed.region.control.ControlMessages.createEnrollment;
 import static io.gridshed.region.control.ControlMessages.createEpochChange;
 import static io.gridshed.region.control.ControlMessages.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
@@ -25,10 +27,13 @@ import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalExemptionKeyTest {
     private final ManualTimeSource time = new ManualTimeSource();
@@ -162,6 +167,29 @@ class LocalExemptionKeyTest {
 
         assertThat(control.getState().findEvent("E1").orElseThrow().isRunning()).isTrue();
         assertThat(control.getState().getLastAuditSequence()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1000})
+    void replaysACancelWithoutIsRampLimitedUnlessItsEventHasARampLimit(long rampShareWatts) {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        control.deliverEvent(createSpec("E1", control.getRegionTimeMillis() + 600_000).toBuilder()
+                        .setRampShareWattsPerMinute(rampShareWatts)
+                        .build())
+                .join();
+        CancelRequest immediate = Mappers.JSON.convertValue(Map.of("immediate", true), CancelRequest.class);
+        // It records what an earlier release did for any cancel.
+        runOperation(
+                control,
+                operations -> operations.cancelEvent(LocalAction.newBuilder().setRequestId("key"), "E1", immediate));
+
+        if (rampShareWatts == 0) {
+            assertThatCode(() -> cancelEvent(control, "E1")).doesNotThrowAnyException();
+        } else {
+            assertThatThrownBy(() -> cancelEvent(control, "E1")).hasMessageContaining("different request");
+        }
     }
 
     private static RegionObservations createObservations(RegionStateMachine state) {
