@@ -10,6 +10,8 @@ from result_checks import get_window, list_rows
 
 # The longest restore window or cancel ramp of the workload.
 MAX_RESTORE_S = 30
+# A region counts a curtailment until it has logged the confirmation of the next command.
+CONFIRMATION_S = 10
 
 
 @dataclass
@@ -77,7 +79,7 @@ class ShareBounds:
         ):
             return Fraction(1), Fraction(1)
         covering_ids = {other_id for other_id, start, end, _ in periods if start <= start_s and end_s <= end}
-        overlapping_ids = {other_id for other_id, start, end, _ in periods if start < end_s and start_s < end}
+        overlapping_ids = {other_id for other_id, start, end, _ in periods if start < end_s and start_s < end + CONFIRMATION_S}
         is_treated = any((event_id, device_id) in self.selections for device_id in device_ids)
         if covering_ids - {event_id} and not is_treated:
             return Fraction(), Fraction()

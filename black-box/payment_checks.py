@@ -198,7 +198,8 @@ def check_paid_rows(history: History) -> None:
             )
             check_other_homes(history, entry["event_id"], participant, create.start_time, max(end_time, create.commit_time) + 35)
         check_curtailed_homes(history, entry)
-        row_ids = {row["participant"]["device_id"] for row in list_rows(entry)}
+        # Rows without a window earn nothing, which check_ledger compares with the ledger.
+        row_ids = {row["participant"]["device_id"] for row in list_rows(entry) if has_window(entry)}
         for request in history.requests["exempt"]:
             removals = [
                 other for other in history.requests["unexempt"] if other.subject_id == request.response.get("exemption_id")

@@ -193,11 +193,13 @@ public final class ResourceMembers implements ParticipantPages {
 
     private Participant createMeter(
             int meterIndex, boolean isTreated, @Nullable DeviceTimeline timeline, List<IntervalRange> unowned) {
+        // A region without a round has no survey, and would count every earlier event as concurrent.
+        long surveyMillis = event.design().getSurveyMillis();
         var member = new IntervalOwnership.Member(
                 registry.getDeviceId(meterIndex),
                 meterIndex,
                 isTreated,
-                event.design().getSurveyMillis(),
+                surveyMillis == 0 ? parameters.windowStart().toEpochMilli() : surveyMillis,
                 parameters.computeMeasuredRange().start());
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());

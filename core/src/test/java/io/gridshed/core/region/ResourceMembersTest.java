@@ -44,12 +44,30 @@ class ResourceMembersTest {
         assertThat(listMeters("other")).isEmpty();
     }
 
+    @Test
+    void measuresAMemberOfAFinishedEventIfTheRegionHadNoRound() {
+        region.deliverEvent(RegionFixture.createSpec("B", 1)
+                .setStartMillis(toMillis(0))
+                .setEndMillis(toMillis(10))
+                .setRestoreWindowMillis(0));
+        region.addDevices("B", 0);
+        region.advanceTo(toMillis(20));
+        region.deliverEvent(
+                RegionFixture.createSpec("A", 1).setStartMillis(toMillis(20)).setEndMillis(toMillis(30)));
+        region.advanceTo(toMillis(100));
+
+        assertThat(listMeters("h0").getFirst().excludedIntervals())
+                .noneMatch(range -> range.countIntervalsWithin(0, 10) > 0);
+    }
+
     private List<Participant> listMeters(String... homeIds) {
         var homes = new ResourceHomes();
         homes.addHomes(Stream.of(homeIds).map(ResourceHomes::hashHomeId).toList(), List.of());
         return new ResourceMembers(
                         region.getEvent("A"),
-                        List.of(),
+                        region.state.getEvents().stream()
+                                .filter(event -> !event.getEventId().equals("A"))
+                                .toList(),
                         region.state.getRegistry(),
                         region.createParameters("A", BaselineMethod.PJM_4_OF_5, 60),
                         List.of(),
