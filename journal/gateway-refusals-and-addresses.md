@@ -34,11 +34,26 @@ contradicted each other. The second now requires what such a connection gets: no
 
 ## Copies of a request
 
-No source address is authenticated. Whoever delivers a copy first takes the reply, and also the pushes if the device's own address is new. We wanted to treat the first replay's address as a
+No source address is authenticated. Whoever delivered a copy first took the reply, and also the pushes if the device's own address is new. We wanted to treat the first replay's address as a
 second destination, which would pass the open test, but two copies defeat that. A sound fix needs the device to repeat a cookie for its address inside a protected request, which changes the firmware.
 
-The effect is that of blocking the link, except for releases. A device without replies sends hellos, and each copy of one gets a [release token](release-token.md).
-In `DeviceAddressTest`, a device whose every request is overtaken twice is released within 60 s. That test passed without a change.
+The effect was that of blocking the link, except for releases: a device without replies sends hellos, and each copy of one gets a [release token](release-token.md).
+
+A node now answers each replay of a sync in the replay window, unless it comes from the address that already has the pushes. Every reply has a Partial IV of its own, and waits for a barrier like the first.
+A replay records no status, takes nothing from the device's rate limit, gets no upload credit or node list, and postpones no push. We expected the reply to fit into a sync's 62 bytes, but a curtailment with an event identifier of 64 characters has 124.
+
+| Against amplification | Result |
+|---|---|
+| Send only a reply that fits | Not built: a curtailment does not fit |
+| A balance of bytes per device or shard | Not built: the copies spend it before the original arrives |
+| A balance per address | Not built: forged addresses fill any table |
+| **Send a longer reply with probability 0.9 x request / reply** | Chosen. It has no state to exhaust. 5,000 replays of 310,000 bytes got 289,538 bytes, in 2,336 replies |
+
+With every request overtaken twice, in 100 simulated events, a curtailment arrived after 6.8 s at the median, 13.8 s at p90 and 26.8 s at worst, and a release after 5.8, 11.3 and 14.5 s. Before, no curtailment arrived in the test's 60 s.
+
+Three limits stay. The pushes go to the copy. A shard holds at most 512 replays for their barrier, so that they cannot displace other devices' syncs; a flood of more blocks the device again.
+A replayed upload gets no reply, so the device's backlog waits for the copies to end.
+A push could prove an address without new firmware, since its confirmation names the push from whichever address it comes. A third party that relays that one push would pass too, so it was not built.
 
 ## The source address of a datagram
 

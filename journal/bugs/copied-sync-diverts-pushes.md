@@ -11,7 +11,7 @@ replaying, and taking the address of any replay would let a later copy displace 
 
 **Cost.** Up to 8 more bytes per device for IPv4, and a comparison per request, which was not measured.
 
-**Not fixed.** The copy still gets the reply, and it takes the pushes if the device's address is new to that node. The node then sees the same bytes from two unknown addresses, in the same order as when a third party replays a device's request.
+**Not fixed.** The copy takes the pushes if the device's address is new to that node, so commands [arrive with its keepalives](copied-sync-blocks-commands.md). The node then sees the same bytes from two unknown addresses, in the same order as when a third party replays a device's request.
 Pushing to both would only make the third party send two copies. A proof of the return path would not stop one who also relays it, so the rest is what any party on the path can do by dropping datagrams.
 
 **Tests.** `DeviceAddressTest`: `pushesToDeviceWhoseSyncWasOvertakenByACopy` and `pushesToDeviceWhoseSyncsAreOvertakenByCopiesFromChangingAddresses`. `pushesToDeviceWhoseSyncFromANewAddressWasOvertakenByACopy` is expected to fail.

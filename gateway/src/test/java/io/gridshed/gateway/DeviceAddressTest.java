@@ -6,11 +6,16 @@ import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.gateway.SimulatedCell.Request;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.session.FromNode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests change the address to which a node pushes. */
@@ -100,6 +105,68 @@ class DeviceAddressTest {
         assertPushArrives();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 200})
+    void curtailsAndReleasesADeviceAtANewAddressWhoseRequestsAreOvertakenByCopies(int copyCount) {
+        cell.devicePorts.put(0, OTHER_PORT);
+        cell.unreachableDeviceCount = 1;
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        runWithOvertakingCopies(120_000, copyCount);
+
+        cell.log.curtailAllDevices("E1");
+        runWithOvertakingCopies(60_000, copyCount);
+        assertThat(device.agent.isCurtailing()).isTrue();
+
+        cell.log.cancelEvent();
+        runWithOvertakingCopies(60_000, copyCount);
+        assertThat(device.agent.isCurtailing()).isFalse();
+    }
+
+    @Test
+    void answersReplaysWithNoMoreBytesThanTheyHave() {
+        Request sync = interceptRequest(MessageKind.SYNC);
+        device.agent.notifyLinkDown(cell.clock.getElapsedMillis());
+        deliverRequest(sync, cell.getDeviceAddress(0).getPort());
+        cell.log.curtailAllDevices("E".repeat(64));
+        cell.runFor(1000);
+        List<byte[]> replies = new ArrayList<>();
+        cell.datagramListener = datagram -> {
+            if (datagram[1] == Coap.CODE_CHANGED) {
+                replies.add(datagram);
+            }
+        };
+        long syncCount = cell.sumCounter(GatewayCounter.SYNCS);
+        int replayCount = 5000;
+
+        for (int index = 0; index < replayCount; index++) {
+            deliverRequest(sync, OTHER_PORT);
+            cell.runFor(5);
+        }
+        cell.runFor(1000);
+
+        assertThat(replies)
+                .hasSizeGreaterThan(replayCount / 4)
+                .allMatch(reply -> reply.length > sync.datagram().length);
+        assertThat(replies.stream().mapToInt(reply -> reply.length).sum())
+                .isLessThan(replayCount * sync.datagram().length);
+        assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isEqualTo(syncCount);
+    }
+
+    @Test
+    void answersNoReplayFromTheAddressThatGotTheReply() {
+        Request sync = interceptRequest(MessageKind.SYNC);
+        device.agent.notifyLinkDown(cell.clock.getElapsedMillis());
+        List<byte[]> replies = new ArrayList<>();
+        cell.datagramListener = replies::add;
+
+        for (int index = 0; index < 20; index++) {
+            deliverRequest(sync, OTHER_PORT);
+        }
+        cell.runFor(1000);
+
+        assertThat(replies).hasSize(1);
+    }
+
     @Test
     void releasesADeviceWhoseEveryRequestIsOvertakenByCopies() {
         cell.log.curtailAllDevices("E1");
@@ -109,11 +176,11 @@ class DeviceAddressTest {
         cell.unreachableDeviceCount = 1;
         cell.requests.clear();
         device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
-        runWithOvertakingCopies(120_000);
+        runWithOvertakingCopies(120_000, 2);
         assertThat(device.agent.isCurtailing()).isTrue();
 
         cell.log.cancelEvent();
-        runWithOvertakingCopies(60_000);
+        runWithOvertakingCopies(60_000, 2);
 
         assertThat(device.agent.isCurtailing()).isFalse();
     }
@@ -132,12 +199,13 @@ class DeviceAddressTest {
         assertThat(cell.sumCounter(GatewayCounter.PUSHES_PROBE)).isOne();
     }
 
-    /** Each request arrives from two other addresses before it arrives from the device's. */
-    private void runWithOvertakingCopies(int durationMillis) {
+    /** Each request arrives from {@code copyCount} other addresses before it arrives from the device's. */
+    private void runWithOvertakingCopies(int durationMillis, int copyCount) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 50) {
             for (Request request : cell.requests) {
-                deliverRequest(request, OTHER_PORT + 1);
-                deliverRequest(request, OTHER_PORT + 2);
+                for (int copyNumber = 1; copyNumber <= copyCount; copyNumber++) {
+                    deliverRequest(request, OTHER_PORT + copyNumber);
+                }
                 deliverRequest(request, OTHER_PORT);
             }
             cell.requests.clear();

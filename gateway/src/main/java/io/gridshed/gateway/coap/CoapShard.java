@@ -36,12 +36,16 @@ import java.util.random.RandomGenerator;
 
 /** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
 final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
+    /** Below 1, so that chance does not make the replies to a series of replays longer than the series. */
+    private static final double MAX_MEAN_REPLY_RATIO = 0.9;
+
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
     private final DeviceRegistry registry;
     private final GatewayShard shard;
     private final DatagramOutput output;
+    private final RandomGenerator random;
     private final DeviceSlots slots;
     private final SessionReplacements replacements;
     private final SessionTable sessions = new SessionTable();
@@ -76,6 +80,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         this.counters = counters;
         registry = state.getRegistry();
         this.output = output;
+        this.random = random;
         slots = shard.getSlots();
         addresses = new PushAddresses(slots.getRecords());
         replacements = new SessionReplacements(registry, counters);
@@ -108,11 +113,17 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             replacements.recordReplacement(deviceIndex);
         }
         if (rejection == null) {
-            exchange.sender.copyFrom(sender);
+            exchange.openExchange(sender, Coap.MAX_DATAGRAM_LENGTH);
             handleMessage(deviceIndex, slot < 0 ? slots.getSlot(deviceIndex) : slot, exchange);
             return;
         }
-        exchanges.returnObject(exchange);
+        if (exchange.message.isReplayedSync() && !addresses.isCurrentAddress(slot, sender)) {
+            // The first one may have been a third party's copy, and this one the device's.
+            exchange.openExchange(sender, length);
+            shard.handleReplayedSync(deviceIndex, exchange.message.getRequest(), exchange);
+        } else {
+            exchanges.returnObject(exchange);
+        }
         switch (rejection) {
             case NO_SESSION -> {
                 // The refusal of a new session tells the device that its key is wrong.
@@ -186,7 +197,6 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
 
     private void handleMessage(int deviceIndex, int slot, Exchange exchange) {
         DeviceMessage message = exchange.message;
-        exchange.isOpen = true;
         switch (message.getKind()) {
             case SYNC -> {
                 updateAddress(slot, exchange);
@@ -208,8 +218,8 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
                 shard.handleProbe(
                         deviceIndex,
                         message.getProbeDelayMillis(),
-                        (payload, writeDeadlineNanos) ->
-                                sendProtectedReply(handle, sender, payload, writeDeadlineNanos));
+                        (payload, writeDeadlineNanos) -> sendProtectedReply(
+                                handle, sender, payload, Coap.MAX_DATAGRAM_LENGTH, writeDeadlineNanos));
                 exchange.skipReply();
             }
             case CONFIRMATION -> {
@@ -226,9 +236,19 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         }
     }
 
+    /**
+     * @param allowedLength a longer reply is sent only at random, so that the mean of the bytes sent stays below it. A third party
+     *     could use up a counter of bytes before the device's request arrives, but cannot affect a random draw.
+     */
     private void sendProtectedReply(
-            RequestHandle handle, PeerAddress destination, ByteWriter payload, long writeDeadlineNanos) {
-        if (endpoint.writeEncodedReply(handle, findCheckedSlot(handle.getDeviceIndex()), payload, writer)) {
+            RequestHandle handle,
+            PeerAddress destination,
+            ByteWriter payload,
+            int allowedLength,
+            long writeDeadlineNanos) {
+        if (endpoint.writeEncodedReply(handle, findCheckedSlot(handle.getDeviceIndex()), payload, writer)
+                && (writer.getLength() <= allowedLength
+                        || random.nextDouble() * writer.getLength() < MAX_MEAN_REPLY_RATIO * allowedLength)) {
             sendWritten(destination, writeDeadlineNanos);
         }
     }
@@ -273,12 +293,19 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final class Exchange implements Responder {
         final DeviceMessage message = new DeviceMessage();
         final PeerAddress sender = new PeerAddress();
+        int allowedReplyLength;
         boolean isOpen;
+
+        void openExchange(PeerAddress source, int allowedLength) {
+            sender.copyFrom(source);
+            allowedReplyLength = allowedLength;
+            isOpen = true;
+        }
 
         @Override
         public void sendReply(ByteWriter payload, long writeDeadlineNanos) {
             closeExchange();
-            sendProtectedReply(message.getHandle(), sender, payload, writeDeadlineNanos);
+            sendProtectedReply(message.getHandle(), sender, payload, allowedReplyLength, writeDeadlineNanos);
         }
 
         @Override

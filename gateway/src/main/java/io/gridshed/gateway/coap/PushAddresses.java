@@ -44,6 +44,11 @@ final class PushAddresses {
         }
     }
 
+    /** Returns whether the slot's newest request came from {@code address}. */
+    boolean isCurrentAddress(int slot, PeerAddress address) {
+        return isAt(current, slot, address);
+    }
+
     /** The slot must have an address. */
     void readAddress(int slot, PeerAddress target) {
         current.readAddress(slot, target);

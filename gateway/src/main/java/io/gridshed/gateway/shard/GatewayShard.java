@@ -236,6 +236,13 @@ public final class GatewayShard implements Worker {
         syncs.addRequest(deviceIndex, request, storedCount, responder, nowMillis);
     }
 
+    /** Answers an authentic sync again. Anybody can send one, so it records nothing and leaves the device's rate limit alone. */
+    public void handleReplayedSync(int deviceIndex, SyncRequestView request, Responder responder) {
+        ChunkView readings = request.readings();
+        int storedCount = readings == null ? 0 : uploads.getFingerprints().countStoredReadings(deviceIndex, readings);
+        syncs.addReplay(deviceIndex, request, storedCount, responder, nowMillis);
+    }
+
     /** Returns whether a sync of the device at {@code slot} has told this shard where to push. */
     public boolean hasLink(int slot) {
         return sessions.getLink(slot) != null;

@@ -29,6 +29,9 @@ final class SyncResponder {
 
     private static final int MAX_PENDING_COUNT = 1 << 16;
 
+    /** Anybody can send replays, so they get only a small part of the queue and of the reply rate. */
+    private static final int MAX_PENDING_REPLAY_COUNT = 512;
+
     record NodeLists(Supplier<DeviceNodeLists> getOwnLists, Map<String, NodeList> byRegion) {}
 
     /** The sources of the two permissions in a reply. */
@@ -43,6 +46,9 @@ final class SyncResponder {
         Responder responder;
         long barrierNumber;
         long deadlineMillis;
+
+        /** The reply may not reach the device, so it grants nothing and replaces no push. */
+        boolean isReplay;
     }
 
     private final GatewayClock clock;
@@ -71,6 +77,7 @@ final class SyncResponder {
     private long refillMillis;
     private boolean wasBatchFull;
     private int returnedDeviceCount;
+    private int pendingReplayCount;
 
     SyncResponder(
             GatewayClock clock,
@@ -99,6 +106,25 @@ final class SyncResponder {
 
     /** @param storedCount how many of the first readings in {@code request} are durable */
     void addRequest(int deviceIndex, SyncRequestView request, int storedCount, Responder responder, long nowMillis) {
+        addSync(deviceIndex, request, storedCount, responder, nowMillis, /* isReplay= */ false);
+    }
+
+    /** Like {@link #addRequest}, for a sync that has already arrived from another address. */
+    void addReplay(int deviceIndex, SyncRequestView request, int storedCount, Responder responder, long nowMillis) {
+        if (pendingReplayCount < MAX_PENDING_REPLAY_COUNT) {
+            addSync(deviceIndex, request, storedCount, responder, nowMillis, /* isReplay= */ true);
+        } else {
+            responder.skipReply();
+        }
+    }
+
+    private void addSync(
+            int deviceIndex,
+            SyncRequestView request,
+            int storedCount,
+            Responder responder,
+            long nowMillis,
+            boolean isReplay) {
         if (isKeepalive(deviceIndex, request)) {
             if (!request.isHeartbeat()) {
                 responder.sendReply(SyncPayloads.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
@@ -114,6 +140,7 @@ final class SyncResponder {
             sync.storedCount = storedCount;
             sync.responder = responder;
             sync.deadlineMillis = nowMillis + BARRIER_TIMEOUT_MILLIS;
+            sync.isReplay = isReplay;
             awaitNextBarrier(sync);
         }
     }
@@ -140,10 +167,11 @@ final class SyncResponder {
                 break;
             }
             pendingSyncs.removeFirst();
+            pendingReplayCount -= sync.isReplay ? 1 : 0;
             if (hasBarrier && trySendReply(sync, barrier, isSendWindowOpen, regionTimeMillis, nowMillis)) {
                 pendingSyncPool.returnObject(sync);
             } else if (isExpired) {
-                if (!isClockValid) {
+                if (!isClockValid && !sync.isReplay) {
                     pushMissingRelease(sync);
                 }
                 sendUnavailable(sync.responder);
@@ -196,10 +224,10 @@ final class SyncResponder {
         if (state.isCurtailment() && (!isSendWindowOpen || sessions.isOptedOut(slot, deviceIndex))) {
             return false;
         }
-        UploadCredit credit = request.isPrimary()
+        UploadCredit credit = request.isPrimary() && !sync.isReplay
                 ? grants.credits().grantCredit(deviceIndex, request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
-        NodeList newNodeList = findNewNodeList(deviceIndex, request);
+        NodeList newNodeList = sync.isReplay ? null : findNewNodeList(deviceIndex, request);
         PayloadWriter.writeCurrentState(
                 reply.clearBytes(),
                 regionTimeMillis,
@@ -216,7 +244,7 @@ final class SyncResponder {
                 state.startByMillis());
         sync.responder.sendReply(
                 reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : clock.getDefaultWriteDeadlineNanos());
-        if (status.isBehind(state)) {
+        if (!sync.isReplay && status.isBehind(state)) {
             pushes.handleReplySent(slot);
         }
         return true;
@@ -289,6 +317,7 @@ final class SyncResponder {
     private void awaitNextBarrier(PendingSync sync) {
         sync.barrierNumber = barriers.getNextNumber();
         pendingSyncs.addLast(sync);
+        pendingReplayCount += sync.isReplay ? 1 : 0;
     }
 
     private void sendUnavailable(Responder responder) {

@@ -19,6 +19,11 @@ public final class ReplayWindow {
         return partialIv <= MAX_PARTIAL_IV && (age < 0 || (age < WIDTH && ((window >>> age) & 1) == 0));
     }
 
+    /** Returns whether {@code partialIv} is older than the window. */
+    public static boolean isBeforeWindow(long window, long partialIv) {
+        return (window >>> WIDTH) - partialIv >= WIDTH;
+    }
+
     /** Returns whether {@code partialIv} is above every marked value. */
     public static boolean isHighest(long window, long partialIv) {
         return window == EMPTY || partialIv > window >>> WIDTH;

@@ -22,6 +22,7 @@ public final class DeviceMessage {
     final ReadingCursor chunk = new ReadingCursor();
     Kind kind = Kind.SYNC;
     boolean isNewest;
+    boolean isReplayedSync;
     int pushNumber;
     int probeDelayMillis;
 
@@ -42,6 +43,11 @@ public final class DeviceMessage {
     /** For a sync or an upload; see {@link FromDevice.Sync#isNewest}. */
     public boolean isNewest() {
         return isNewest;
+    }
+
+    /** For a rejected datagram: whether it repeats an authentic sync in the replay window, whose handle and request are set. */
+    public boolean isReplayedSync() {
+        return isReplayedSync;
     }
 
     /** For a probe. */

@@ -115,6 +115,7 @@ public final class NodeEndpoint {
 
     /** The same without allocation in an established session. It returns null once it has filled {@code target}. */
     public @Nullable Rejection verifyDatagram(DatagramHeader header, int slot, DeviceMessage target) {
+        target.isReplayedSync = false;
         try {
             return switch (header.getKind()) {
                 case REQUEST -> verifyRequest(header, slot, target);
@@ -157,6 +158,11 @@ public final class NodeEndpoint {
     private @Nullable Rejection acceptRequest(CoapMessage inner, long partialIv, int slot, DeviceMessage target) {
         long window = sessions.getRequestWindow(slot);
         if (!ReplayWindow.isFresh(window, partialIv)) {
+            if (!ReplayWindow.isBeforeWindow(window, partialIv)
+                    && inner.matchesRequest(Coap.CODE_POST, SessionFormat.SYNC_PATH)) {
+                target.request.readRequest(inner.openPayload());
+                target.isReplayedSync = true;
+            }
             return Rejection.REPLAY;
         }
         sessions.setRequestWindow(slot, ReplayWindow.markReceived(window, partialIv));
