@@ -440,7 +440,7 @@ public final class CenterState {
             case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
             case RELEASE_DEVICES -> transfers.releaseDevices(requestId, request.getReleaseDevices());
             case ROTATE_KEYS ->
-                new KeyRotation(directory, outbox, transfers, formerRegions)
+                new KeyRotation(directory, outbox, transfers, formerRegions, version)
                         .rotateKeys(requestId, request.getRotateKeys());
             case IMPORT_WEATHER -> policies.sendWeather(requestId, request.getImportWeather());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());

@@ -87,7 +87,7 @@ final class Enrollment {
             if (finalRegion.isEmpty()
                     && directory.getKeyGeneration(index) / MAX_REGION_COUNT
                             < batch.getMinKeyGeneration() / MAX_REGION_COUNT) {
-                // No request can rotate a removed device's key, whose secret may have leaked.
+                // A rotation of the secret does not ask for a new key for a removed device.
                 directory.incrementKeyGeneration(index, batch.getMinKeyGeneration());
             }
             switch (directory.getOwnership(index)) {

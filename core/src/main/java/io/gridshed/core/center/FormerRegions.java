@@ -133,7 +133,7 @@ final class FormerRegions {
         departedDevices.put(group.getRegion(), Bitmaps.decodeBitmap(group.getDevices()));
     }
 
-    private void sendRedirects(String region, String requestId, RoaringBitmap devices) {
+    void sendRedirects(String region, String requestId, RoaringBitmap devices) {
         for (ByteString chunk : Outbox.encodeChunks(devices)) {
             outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk));
         }

@@ -5,16 +5,26 @@ import static io.gridshed.protocol.credential.DeviceKeyDeriver.MAX_REGION_COUNT;
 import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RotateKeys;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.format.StateVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Gives enrolled devices new keys. */
-record KeyRotation(DeviceDirectory directory, Outbox outbox, DeviceTransfers transfers, FormerRegions formerRegions) {
+/** Gives devices new keys, also removed ones, whose former regions still take their earlier readings. */
+record KeyRotation(
+        DeviceDirectory directory,
+        Outbox outbox,
+        DeviceTransfers transfers,
+        FormerRegions formerRegions,
+        StateVersion version) {
     Decision rotateKeys(String requestId, RotateKeys request) {
         List<String> deviceIds = request.getDeviceIdsList();
-        Optional<Decision> refusal = transfers.checkOwned(deviceIds);
+        Optional<Decision> refusal = transfers.checkOwned(deviceIds.stream()
+                .filter(deviceId -> version.isVersion5() || !isRemoved(deviceId))
+                .toList());
         if (refusal.isPresent()) {
             return refusal.get();
         }
@@ -30,9 +40,16 @@ record KeyRotation(DeviceDirectory directory, Outbox outbox, DeviceTransfers tra
                                 ? request.getMinKeyGeneration()
                                 : Math.max(request.getMinKeyGeneration(), nextGeneration) + regionIndex);
             }
-            outbox.addEnrollment(region, requestId, indexes);
+            RoaringBitmap removed = Bitmaps.filterBitmap(indexes, directory::isRemoved);
+            outbox.addEnrollment(region, requestId, RoaringBitmap.andNot(indexes, removed));
+            formerRegions.sendRedirects(region, requestId, removed);
         });
         return Decisions.acceptForRegions(Sets.union(
                 idsByRegion.keySet(), formerRegions.updateFormerRegions(requestId, directory.findDevices(deviceIds))));
+    }
+
+    private boolean isRemoved(String deviceId) {
+        int index = directory.findDeviceIndex(deviceId);
+        return index != DeviceIdTable.NOT_FOUND && directory.isRemoved(index);
     }
 }

@@ -59,6 +59,25 @@ class RestoreTest {
     }
 
     @Test
+    void keepsTheRotatedKeyOfARemovedDevice() {
+        fixture.importDevices("north", "", "d0");
+        releaseDevice("d0", "");
+        fixture.deliverAllItems();
+        fixture.archiveCenter();
+        fixture.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d0")));
+        fixture.deliverAllItems();
+
+        fixture.restoreCenter();
+        assertThat(fixture.findOwners("d0")).isEmpty();
+        fixture.importDevices("south", "", "d0");
+        fixture.deliverAllItems();
+
+        assertThat(fixture.getCell("south").getRegistry().getKeyGeneration(fixture.getCellIndex("south", "d0")))
+                .isEqualTo(1);
+    }
+
+    @Test
     void deliversThePendingChangesOfABackupAfterTheRestoreOfAnOlderOne() {
         fixture.importDevices("north", "", "d0", "d1");
         addExemption("removed", "d1");

@@ -9,10 +9,10 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecretRotationTest {
     private static final int NEW_SECRET_GENERATION = 1 << 16;
@@ -39,7 +39,6 @@ class SecretRotationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only an enrolled device can get a new key", withExceptions = AssertionError.class)
     void rotatesTheKeyOfARemovedDevice() {
         center.importDevices("north", "", "removed");
         center.deliverAllItems();
@@ -55,6 +54,33 @@ class SecretRotationTest {
         assertThat(getKeyGeneration("north", "removed"))
                 .as("key generation after refusal=%s", decision.getRefusal())
                 .isGreaterThan(formerGeneration);
+    }
+
+    @Test
+    void rotatesARemovedDevicesKeyInEveryFormerRegionAndKeepsItRemoved() {
+        center.importDevices("north", "", "removed", "enrolled");
+        center.deliverAllItems();
+        for (String destination : List.of("south", "")) {
+            center.submitRequest(OperatorRequest.newBuilder()
+                    .setReleaseDevices(
+                            ReleaseDevices.newBuilder().addDeviceIds("removed").setDestinationRegion(destination)));
+            center.deliverAllItems();
+        }
+
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("removed").addDeviceIds("enrolled")));
+        center.deliverAllItems();
+
+        assertThat(decision.getRegistryRegionsList()).containsExactlyInAnyOrder("north", "south");
+        assertThat(getKeyGeneration("north", "enrolled")).isOne();
+        for (String region : List.of("north", "south")) {
+            assertThat(getKeyGeneration(region, "removed")).isOne();
+            assertThat(center.getCell(region).getRegistry().isOwned(center.getCellIndex(region, "removed")))
+                    .isFalse();
+        }
+        center.importDevices("north", "", "removed");
+        center.deliverAllItems();
+        assertThat(getKeyGeneration("north", "removed")).isOne();
     }
 
     private void importDevice(String region, String deviceId) {
