@@ -9,6 +9,7 @@ import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -222,6 +223,18 @@ final class DeviceTransfers {
 
     void putRemovedDevice(TransferRecord record) {
         removedDevices.put(record.getDevice().getDeviceId(), record);
+    }
+
+    /** Drops the opt-out that a removed device has reported under its former key, since a new unit counts from 0. */
+    void forgetLocalOptOut(int index) {
+        if (OptOutReports.isBoundToKey(directory.getRecord(index))) {
+            removedDevices.computeIfPresent(
+                    directory.getDeviceId(index),
+                    (_, record) -> record.toBuilder()
+                            .clearOptOutCounter()
+                            .clearIsOptedOutLocally()
+                            .build());
+        }
     }
 
     void deleteRemovedDevice(String deviceId) {

@@ -41,6 +41,7 @@ record KeyRotation(
                                 : Math.max(request.getMinKeyGeneration(), nextGeneration) + regionIndex);
             }
             RoaringBitmap removed = Bitmaps.filterBitmap(indexes, directory::isRemoved);
+            removed.stream().forEach(transfers::forgetLocalOptOut);
             outbox.addEnrollment(region, requestId, RoaringBitmap.andNot(indexes, removed));
             formerRegions.sendRedirects(region, requestId, removed);
         });

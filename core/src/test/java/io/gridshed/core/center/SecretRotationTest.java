@@ -7,7 +7,9 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,37 @@ class SecretRotationTest {
         center.importDevices("north", "", "removed");
         center.deliverAllItems();
         assertThat(getKeyGeneration("north", "removed")).isOne();
+    }
+
+    @Test
+    void forgetsTheOptOutOfARemovedUnitWithItsKey() {
+        center.importDevices("north", "", "rotated", "unchanged");
+        center.deliverAllItems();
+        for (String deviceId : List.of("rotated", "unchanged")) {
+            center.applyAtCell(
+                    "north",
+                    RegionStateMachine.createEntry(center.nowMillis)
+                            .setLocalOptOuts(LocalOptOutEntry.newBuilder()
+                                    .addDeviceIndexes(center.getCellIndex("north", deviceId))
+                                    .addCounters(5)
+                                    .addIsOptedOut(true)));
+            center.submitRequest(OperatorRequest.newBuilder()
+                    .setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(deviceId)));
+        }
+        center.deliverAllItems();
+
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("rotated")));
+        center.importDevices("north", "", "rotated", "unchanged");
+        center.deliverAllItems();
+
+        RegionStateMachine cell = center.getCell("north");
+        assertThat(cell.isOptedOutLocally(center.getCellIndex("north", "unchanged")))
+                .isTrue();
+        assertThat(cell.isOptedOutLocally(center.getCellIndex("north", "rotated")))
+                .isFalse();
+        assertThat(cell.getRegistry().getOptOutCounter(center.getCellIndex("north", "rotated")))
+                .isZero();
     }
 
     private void importDevice(String region, String deviceId) {
