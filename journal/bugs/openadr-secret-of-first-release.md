@@ -16,3 +16,6 @@ The remedy is to issue a secret with `--role openadr` and revoke the old one.
 
 **Resolution.** The upgrade that [splits the secrets](../site-secrets.md) ends every earlier token, so none has to be recognized. `ReleasedAccessTest` first required a 403 with no step by the operator,
 which no input allows. It now requires a 401 after `secret rotate-all` and `secret retire-token`.
+
+**An attempt that was built and dropped.** Every `dispatcher` token that an earlier release had signed with a shared secret got the role `openadr`, and new ones got an identifier of another form. The secret's `cancel-all` was then refused.
+But so was that of every person with a token of f5ea7f3c or earlier, also in a cluster of 44df8a5a that had skipped the rotation. A dispatcher who cannot cancel after an upgrade leaves homes curtailed, which is worse than a grid operator who keeps the rights that 0.1.0 gave it.

@@ -17,8 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Tokens that were issued or revoked right before the loss of a site. */
+/** Tokens that were issued or revoked right before the loss of a site, or during its partition. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RestoredTokensEndToEndTest {
@@ -66,6 +67,26 @@ class RestoredTokensEndToEndTest {
                 .isZero();
         assertThat(cluster.runForJson("token list").findValuesAsText("token_id"))
                 .contains(tokenId);
+    }
+
+    @Test
+    @Order(3)
+    @ExpectedToFail(value = "No message tells the region of the revocation", withExceptions = AssertionError.class)
+    void cutOffRegionRefusesATokenThatWasRevokedDuringTheCut() throws IOException {
+        String tokenId = createToken("dismissed");
+        cluster.stopSite("north");
+        cluster.runCli("token revoke", tokenId);
+        checkState(cluster.runCli("event list --token-file", directory.resolve("dismissed"))
+                .err()
+                .contains("revoked"));
+        cluster.stopSite("center");
+        cluster.startSite("north");
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> cluster.runCli("exemption list --site north").exitStatus() == 0);
+
+        assertThat(cluster.runCli("exemption list --site north --token-file", directory.resolve("dismissed"))
+                        .err())
+                .contains("revoked");
     }
 
     /** Writes the token to a file with the principal's name, and returns its identifier. */
