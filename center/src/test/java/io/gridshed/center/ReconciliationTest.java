@@ -159,7 +159,10 @@ class ReconciliationTest {
     @Test
     void saysOfAReachableRegionThatRunsNoCancelledEventThatItOnlyHasToConfirm() {
         createEvent();
-        reconciler.close();
+        var deliveries = new CompletableFuture<Void>();
+        closer.register(() -> deliveries.complete(null));
+        north.deliveriesReady = deliveries;
+        south.deliveriesReady = deliveries;
         var links = new RegionLinks(context, LONG_TIMEOUT);
 
         assertThat(CenterServices.createServices(context, createSettings(SHORT_TIMEOUT), leaderReplica, links)

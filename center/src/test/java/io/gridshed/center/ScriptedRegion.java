@@ -54,6 +54,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     volatile ControlResult changeResult = ControlResult.getDefaultInstance();
     volatile CompletableFuture<Void> quotesReady = CompletableFuture.completedFuture(null);
+    volatile CompletableFuture<Void> deliveriesReady = CompletableFuture.completedFuture(null);
     volatile Runnable beforeEventStatus = () -> {};
     volatile Runnable beforeChange = () -> {};
     public volatile Runnable beforeQuote = () -> {};
@@ -141,6 +142,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
+        deliveriesReady.join();
         Uninterruptibles.sleepUninterruptibly(deliveryDuration);
         sendResponse(observer, () -> {
             if (eventCell != null) {
