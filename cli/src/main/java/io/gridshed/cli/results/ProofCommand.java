@@ -16,6 +16,7 @@ import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -164,7 +165,8 @@ final class ProofCommand extends OperatorCommand {
                     OffsetDateTime.ofInstant(parameters.computeIntervalStart(offset), parameters.timeZone()),
                     share.ownWeight() == 0
                             ? "excluded"
-                            : offset >= windowCount && offset < settledEnd
+                            : offset >= windowCount
+                                            && Participant.isHalfSettled(offset, offset + intervalCount, settledEnd)
                                     ? "overrun"
                                     : parameters.findPeriod(offset, offset + intervalCount),
                     readings.energyWh()[index],

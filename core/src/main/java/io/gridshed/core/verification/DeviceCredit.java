@@ -55,9 +55,13 @@ final class DeviceCredit {
             setShare(participant.computeShare(row.start(), row.end()));
         }
         overrunStart = positions.windowEnd();
-        positions = positions.extendWindow(
-                convertOffsets(0, participant.findSettledEnd(eventPositions.countWindowIntervals()))
-                        .end());
+        int settledEnd = participant.findSettledEnd(eventPositions.countWindowIntervals());
+        for (IntervalRange row : rowOffsets) {
+            if (row.start() < settledEnd && !Participant.isHalfSettled(row.start(), row.end(), settledEnd)) {
+                settledEnd = row.start();
+            }
+        }
+        positions = positions.extendWindow(convertOffsets(0, settledEnd).end());
         longRows.forEach(row -> positions = positions.includeRow(row));
         if (participant.treated() || participant.intervalShares() == null) {
             for (int position = 0; position < isExcluded.length; position++) {

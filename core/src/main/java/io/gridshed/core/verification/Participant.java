@@ -196,6 +196,11 @@ public record Participant(
         return endOffset;
     }
 
+    /** Returns whether an overrun until {@code settledEnd} settles the reading from {@code start} to {@code end}, exclusive. */
+    public static boolean isHalfSettled(int start, int end, int settledEnd) {
+        return 2 * settledEnd >= start + end;
+    }
+
     boolean hasBatteryType() {
         return deviceType.equals(BATTERY_TYPE);
     }

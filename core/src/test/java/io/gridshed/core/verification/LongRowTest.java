@@ -69,6 +69,44 @@ class LongRowTest {
         assertThat(row.shedWh()).isLessThanOrEqualTo(4 * 300);
     }
 
+    /** Device 0 has rows of 4 intervals. It sheds in the window and its overrun, and takes 20 Wh more in each later interval. */
+    @ParameterizedTest
+    @CsvSource({"1, 200", "2, 260", "4, 400", "5, 400"})
+    void settlesARowAfterTheWindowOnlyIfAnOverrunCoversHalfOfIt(int overrunCount, long expectedShedWh) {
+        var readings = new DeviceReadings.Builder();
+        for (int start = -20; start < 24; start += 4) {
+            int wattHours = IntStream.range(start, start + 4)
+                    .map(offset -> offset < 0 ? 300 : offset < 4 + overrunCount ? 250 : 320)
+                    .sum();
+            readings.acceptReading(start, wattHours, ReadingFlags.addIntervalCount(ReadingFlags.PRESENT, 4));
+        }
+        var overrun = new IntervalShare(4, 4 + overrunCount, 1, 1, IntervalShare.CURTAILED_WINDOW_PRECEDENCE);
+        var treated = new Participant(
+                "d0",
+                0,
+                "",
+                "",
+                "thermostat",
+                0,
+                true,
+                "",
+                List.of(),
+                "metered",
+                0,
+                List.of(overrun),
+                List.of(),
+                null,
+                "",
+                List.of());
+
+        InMemoryResult result = InMemoryResult.computeResult(
+                PARAMETERS,
+                List.of(treated, Participant.createUnregistered("d1", 1, "thermostat", 0, false)),
+                new InMemoryReadings(List.of(readings.buildReadings(0), createReadings(1, 1, 0))));
+
+        assertThat(result.rows().getFirst().shedWh()).isEqualTo(expectedShedWh);
+    }
+
     private static InMemoryResult verifyDevices(DeviceReadings... devices) {
         return InMemoryResult.computeResult(
                 PARAMETERS,
