@@ -19,5 +19,5 @@ Only excluding every charger without a schedule avoids both. A removed one whose
 **Tests.** `ForeignLimitsTest.raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule` and `onlyPausesAChargerWithoutACompositeSchedule`. `ChargerQuirkTest.resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause` and
 `resumesAChargerThatConnectsOnlyAfterAReleaseWithoutAnEvent`. `ForeignLimitsTest.sendsNoResumingLimitToAChargerWithoutACompositeSchedule` is expected to fail.
 
-**Changed tests.** `limitsMetersAndReleasesTheCharger` and `repeatsALimitThatWasIgnoredAfterAPause` required a curtailment to 10 A on such a charger, and now use one with a schedule.
+**Changed tests.** `limitsMetersAndReleasesTheCharger` and `repeatsALimitThatWasIgnoredAfterAPause` required a curtailment to 10 A on such a charger. The first now pauses it, and the second uses one with a schedule.
 `sendsOneResumingLimitAfterAReconnectAndKeepsTheDefault` uses a listed model, and no event. `INVALID_CONFIGURATION_JSON` also corrupted the composite schedule, and had passed through the guess; it now corrupts only the configuration.

@@ -55,7 +55,6 @@ final class ProfileReconciler {
 
     private boolean hasWritten;
     private boolean isStateDelayed;
-    private boolean hasClearedUnknownProfile;
     private boolean isPauseInherited;
     private boolean isRemoved;
     private long transactionIdDeadlineMillis;
@@ -114,9 +113,7 @@ final class ProfileReconciler {
     boolean isReleased() {
         return accepted != null
                 && accepted.profile() == null
-                && !(outlet.isSuspended()
-                        && resumeTracker.mayHavePaused()
-                        && (!foreignLimits.isScheduleMissing() || needsBlindResume()));
+                && !(outlet.isSuspended() && resumeTracker.mayHavePaused() && isResumeAllowed());
     }
 
     boolean isCurtailable(long nowMillis) {
@@ -183,10 +180,10 @@ final class ProfileReconciler {
     /** Sends the call that the newest directive needs, if any, and returns whether it did. The channel must be idle. */
     boolean trySendDirective(long nowMillis) {
         Directive directive = device.findLastDirective().orElse(null);
-
         if (directive == null || isResuming(directive, nowMillis)) {
             return false;
         }
+        resumeTracker.recordDirective(directive);
         if (isRemoved || !directive.isCurtailment() || !isCurtailable(nowMillis)) {
             planner.stopProbe(nowMillis);
             return !mayKeepProfile(directive, nowMillis)
@@ -219,14 +216,14 @@ final class ProfileReconciler {
         int minWatts = context.settings().getMinChargingWatts();
         int limitWatts = Math.min(
                 Math.max(device.getProfile().ratedWatts(), minWatts),
-                needsBlindResume() ? minWatts : foreignLimits.findAllowedWatts(nowMillis, endMillis));
+                foreignLimits.isScheduleMissing() ? minWatts : foreignLimits.findAllowedWatts(nowMillis, endMillis));
         ChargingProfile planned = accepted.planned();
         if (planned != null && planned.isActiveAt(nowMillis)) {
             limitWatts = Math.min(limitWatts, planned.limitWatts());
             endMillis = Math.min(endMillis, planned.endMillis());
         }
         resumeTracker.recordAttempt(endMillis);
-        if (limitWatts < minWatts || (mayReplaceProfile() && !needsBlindResume())) {
+        if (limitWatts < minWatts || !isResumeAllowed()) {
             return false;
         }
         resumeAttempt = new ResumeAttempt(accepted.directive(), endMillis);
@@ -279,13 +276,19 @@ final class ProfileReconciler {
     }
 
     /**
-     * Returns whether a charger without a schedule may be suspended by a pause of the connector. That looks like a default of 0 A,
-     * which is the only limit that the minimum current can exceed, and only until the charger reports that it charges.
+     * Returns whether a suspension may be the connector's. Without evidence of a pause, it is not in a transaction that another
+     * system has named and may limit, nor on an unlisted charger without a schedule. Without a schedule the resuming limit is the
+     * minimum current, which exceeds only a default of 0 A, and only until the charger reports that it charges.
      */
-    private boolean needsBlindResume() {
-        return foreignLimits.isScheduleMissing()
-                && !isStateDelayed
-                && (hasClearedUnknownProfile || planner.needsOnlyPauses(/* directive= */ null, setup.getModel()));
+    private boolean isResumeAllowed() {
+        boolean isScheduleMissing = foreignLimits.isScheduleMissing();
+        if (isScheduleMissing && isStateDelayed) {
+            return false;
+        }
+        boolean isForeignTransaction = transaction != null && transaction.id() != null && mayReplaceProfile();
+        return resumeTracker.hasPauseEvidence()
+                || (!isForeignTransaction
+                        && (!isScheduleMissing || planner.needsOnlyPauses(/* directive= */ null, setup.getModel())));
     }
 
     private boolean mayReplaceProfile() {
@@ -407,7 +410,6 @@ final class ProfileReconciler {
             if (wasHeldProfileUnknown && write.profile() == null && status.equals("Accepted")) {
                 resumeTracker.recordPause(nowMillis);
                 foreignLimits.recordOwnProfile();
-                hasClearedUnknownProfile = true;
             }
             curtailments.addChange(nowMillis, write.directive().sequenceNumber(), write.planned());
             boolean hasEnded = write.directive().endMillis() - ChargerClock.TOLERANCE_MILLIS < nowMillis + 1000;

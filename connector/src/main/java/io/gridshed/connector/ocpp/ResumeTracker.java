@@ -1,5 +1,7 @@
 package io.gridshed.connector.ocpp;
 
+import io.gridshed.connector.api.Directive;
+
 /**
  * Decides when a suspended charger needs a higher limit. Some chargers stay suspended after a limit of 0 A until they get
  * one, or ignore the first. The attempts end only when the charger charges.
@@ -12,6 +14,8 @@ final class ResumeTracker {
     /** Whether a profile of the connector can be the cause of a suspension. Nothing is known about earlier connections. */
     private boolean mayHavePaused = true;
 
+    private boolean hasPauseEvidence;
+    private boolean hasDirective;
     private long lastPausedMillis;
     private long nextAttemptMillis;
     private long retryDelayMillis = SUSPENSION_TIMEOUT_MILLIS;
@@ -25,9 +29,21 @@ final class ResumeTracker {
         return mayHavePaused;
     }
 
+    /** Returns whether the charger has had a profile that may have been a pause, or was in an event before this connection. */
+    boolean hasPauseEvidence() {
+        return hasPauseEvidence;
+    }
+
+    /** The cell keeps a device's last event through reconnects, restarts and upgrades, so the first directive names it. */
+    void recordDirective(Directive directive) {
+        hasPauseEvidence |= !hasDirective && !directive.eventId().isEmpty();
+        hasDirective = true;
+    }
+
     /** Records that the charger has had a profile of the connector until {@code nowMillis} whose limit is, or may be, 0 A. */
     void recordPause(long nowMillis) {
         mayHavePaused = true;
+        hasPauseEvidence = true;
         lastPausedMillis = nowMillis;
         nextAttemptMillis = 0;
         retryDelayMillis = SUSPENSION_TIMEOUT_MILLIS;

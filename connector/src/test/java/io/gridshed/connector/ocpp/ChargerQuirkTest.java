@@ -33,22 +33,25 @@ class ChargerQuirkTest {
         fixture = new ChargerFixture(version);
     }
 
+    /** A charger without a schedule gets only 0 A, and only if its model is listed. */
     @ParameterizedTest
     @EnumSource(
             value = ChargerQuirk.class,
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"IGNORES_ABSOLUTE_PROFILES", "SLOW_CONTROL_LOOP", "NO_COMPOSITE_SCHEDULE"})
+            names = {"IGNORES_ABSOLUTE_PROFILES", "SLOW_CONTROL_LOOP"})
     void limitsMetersAndReleasesTheCharger(ChargerQuirk quirk) {
+        int limitWatts = quirk == ChargerQuirk.NO_COMPOSITE_SCHEDULE ? 0 : 2400;
+        fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
         TestCharger charger = fixture.connectCharger(quirk);
         fixture.advanceSeconds(60);
-        charger.sendCurtailment(2400, 900);
+        charger.sendCurtailment(limitWatts, 900);
         fixture.advanceSeconds(600);
-        assertThat(charger.readPowerWatts()).isEqualTo(2400);
-        assertThat(charger.device.powerWatts).isCloseTo(2400, within(200));
+        assertThat(charger.readPowerWatts()).isEqualTo(limitWatts);
+        assertThat(charger.device.powerWatts).isCloseTo(limitWatts, within(200));
         assertThat(charger.device.isCurtailing).isTrue();
         assertThat(charger.device.readings).singleElement().satisfies(reading -> {
             assertThat(reading.intervalStartMillis()).isEqualTo(START_MILLIS + 300_000);
-            assertThat(reading.energyWattHours()).isCloseTo(200, within(1));
+            assertThat(reading.energyWattHours()).isCloseTo(limitWatts / 12, within(1));
             assertThat(reading.curtailedSeconds()).isEqualTo(300);
         });
         charger.sendRelease();
@@ -239,8 +242,9 @@ class ChargerQuirkTest {
     }
 
     /** Earlier releases probed such a charger at 0 A. */
-    @Test
-    void resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void resumesAnUnlistedChargerWithoutAScheduleThatStillHasAPause(int connectionCount) {
         ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE};
         fixture.restartConnector(quirks);
         TestCharger charger = fixture.connectCharger(quirks);
@@ -249,8 +253,11 @@ class ChargerQuirkTest {
         assertThat(charger.readPowerWatts()).isZero();
 
         fixture.restartConnector();
-        charger.openConnection();
-        fixture.advanceSeconds(30);
+        for (int connectionIndex = 0; connectionIndex < connectionCount; connectionIndex++) {
+            charger.openConnection();
+            fixture.advanceSeconds(5);
+        }
+        fixture.advanceSeconds(25);
 
         assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
         assertThat(charger.listSentLimits()).containsExactly(0, MIN_WATTS);
@@ -280,6 +287,22 @@ class ChargerQuirkTest {
         assertThat(charger.readPowerWatts()).isZero();
         fixture.advanceSeconds(20);
         assertThat(charger.readPowerWatts()).isEqualTo(2400);
+    }
+
+    @Test
+    void repeatsAResumingLimitThatAChargerWithoutAScheduleHasIgnored() {
+        ChargerQuirk[] quirks = {
+            ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE
+        };
+        fixture.restartConnector(quirks);
+        TestCharger charger = fixture.connectCharger(quirks);
+        charger.sendCurtailment(0, 600);
+
+        charger.sendRelease();
+        fixture.advanceSeconds(100);
+
+        assertThat(charger.listSentLimits()).containsExactly(0, MIN_WATTS, MIN_WATTS);
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
     }
 
     @Test

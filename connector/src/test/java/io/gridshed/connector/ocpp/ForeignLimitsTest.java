@@ -1,5 +1,6 @@
 package io.gridshed.connector.ocpp;
 
+import static com.google.common.base.Verify.verify;
 import static io.gridshed.connector.ocpp.ChargerFixture.MIN_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -10,6 +11,7 @@ import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
 import io.gridshed.connector.ocpp.simulated.ProfileSlot;
 import io.gridshed.connector.ocpp.simulated.ProfileSlot.Purpose;
 import io.gridshed.connector.ocpp.simulated.StoredProfile;
+import io.gridshed.protocol.message.SequenceNumber;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -144,6 +146,19 @@ class ForeignLimitsTest {
     }
 
     @Test
+    void sendsNoResumingLimitAfterAReconnectDuringAPause() {
+        fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        charger.sendCurtailment(0, 600);
+        charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0), createPermanentProfile(0));
+
+        charger.openConnection();
+        fixture.advanceSeconds(500);
+
+        assertThat(charger.listSentLimits()).containsOnly(0);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "Without a schedule, a default of 0 A looks like a pause that has not ended",
             withExceptions = AssertionError.class)
@@ -179,17 +194,22 @@ class ForeignLimitsTest {
         assertThat(charger.device.exclusion.contains("GetCompositeSchedule")).isEqualTo(!isCurtailed);
     }
 
-    @Test
-    void raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2400})
+    void raisesNoLaterDefaultOfAChargerWithoutACompositeSchedule(int limitWatts) {
+        fixture.restartConnector(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
         TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
         charger.firmware.installProfile(
                 new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0),
                 new StoredProfile(null, 0, fixture.nowMillis + 100_000, fixture.nowMillis + 200_000));
 
-        charger.sendCurtailment(2400, 600);
+        assertThat(charger.device.exclusion).isEmpty();
+
+        charger.sendCurtailment(limitWatts, 600);
         fixture.advanceSeconds(150);
 
         assertThat(charger.readPowerWatts()).isZero();
+        assertThat(charger.listSentLimits()).isEqualTo(limitWatts == 0 ? List.of(0) : List.of());
     }
 
     @ParameterizedTest
@@ -214,6 +234,91 @@ class ForeignLimitsTest {
 
         assertThat(charger.readPowerWatts()).isEqualTo(3840);
         assertThat(exclusion).contains("another management system");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IGNORES_WATT_LIMITS", "NO_COMPOSITE_SCHEDULE"})
+    void keepsThePauseOfAFormerSystem(ChargerQuirk quirk) {
+        assumeTrue(version == OcppVersion.V1_6);
+        fixture.restartConnector(quirk);
+        TestCharger charger = fixture.createCharger(quirk);
+        charger.firmware.installProfile(new ProfileSlot(Purpose.TRANSACTION, 0), createPermanentProfile(0));
+
+        connectInForeignTransaction(charger);
+        fixture.advanceSeconds(1800);
+
+        assertThat(charger.listSentLimits()).isEmpty();
+        assertThat(charger.readPowerWatts()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IGNORES_WATT_LIMITS", "NO_COMPOSITE_SCHEDULE"})
+    void resumesItsOwnPauseInTheTransactionOfAFormerSystem(ChargerQuirk quirk) {
+        assumeTrue(version == OcppVersion.V1_6);
+        TestCharger charger = pauseAndReleaseInForeignTransaction(quirk);
+
+        connectInForeignTransaction(charger);
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(ChargerFixture.RATED_WATTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a move or rebuild, the pause looks like a former system's TxProfile of 0 A",
+            withExceptions = AssertionError.class)
+    void resumesItsOwnPauseInTheTransactionOfAFormerSystemAfterAReleaseWithoutAnEvent() {
+        assumeTrue(version == OcppVersion.V1_6);
+        TestCharger charger = pauseAndReleaseInForeignTransaction(ChargerQuirk.NO_COMPOSITE_SCHEDULE);
+        charger.device.setDirective(Directive.createRelease(new SequenceNumber(2, 1), ""));
+
+        connectInForeignTransaction(charger);
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(ChargerFixture.RATED_WATTS);
+    }
+
+    /** In 1.6 the simulated charger names its transaction only at the start. The later default could be a former system's limit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"E1", ""})
+    void resumesAnUnnamedTransactionWithALowerLimitAfterAReconnect(String releaseEventId) {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED);
+        charger.sendCurtailment(0, 600);
+        charger.firmware.installProfile(
+                new ProfileSlot(Purpose.TRANSACTION_DEFAULT, 0),
+                new StoredProfile(null, 3840, fixture.nowMillis + 3_600_000, Long.MAX_VALUE / 2));
+        fixture.advanceSeconds(30);
+        charger.device.setDirective(Directive.createRelease(new SequenceNumber(2, 1), releaseEventId));
+        fixture.advanceSeconds(3);
+        assertThat(charger.readPowerWatts()).isZero();
+
+        charger.openConnection();
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.readPowerWatts()).isEqualTo(ChargerFixture.RATED_WATTS);
+    }
+
+    /** Returns a charger that is offline and still suspended, and has no profile of the connector. */
+    private TestCharger pauseAndReleaseInForeignTransaction(ChargerQuirk quirk) {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED, quirk);
+        TestCharger charger = fixture.createCharger(ChargerQuirk.STAYS_PAUSED, quirk);
+        connectInForeignTransaction(charger);
+        fixture.advanceSeconds(30);
+        charger.sendCurtailment(0, 600);
+        fixture.advanceSeconds(30);
+        charger.sendRelease();
+        charger.closeConnection();
+        verify(charger.readPowerWatts() == 0, "The charger is not suspended");
+        return charger;
+    }
+
+    /** The identifier of the simulated charger's first transaction is not from the connector. */
+    private void connectInForeignTransaction(TestCharger charger) {
+        charger.openConnection();
+        fixture.advanceSeconds(1);
+        charger.sendText("""
+                [2,"named","MeterValues",{"connectorId":1,"transactionId":1,"meterValue":[]}]""");
     }
 
     private static StoredProfile createPermanentProfile(int limitWatts) {

@@ -56,6 +56,18 @@ class ScriptedChargerTest {
     }
 
     @Test
+    void excludesAnUnlistedChargerWhoseCompositeScheduleIsInvalidJson() {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.resultsByCallText.put("GetCompositeSchedule", """
+                {"status":"Accepted","chargingSchedule":{"chargingSchedulePeriod":[{"startPeriod":0,"limit":32},]}}""");
+
+        charger.sendCall("BootNotification", "{\"chargePointVendor\":\"V\",\"chargePointModel\":\"M\"}");
+        charger.advanceSeconds(60);
+
+        assertThat(charger.device.exclusion).contains("GetCompositeSchedule");
+    }
+
+    @Test
     void neitherCurtailsNorMixesTheMetersOfAStationWhoseEventsNameNoOutlet() {
         var charger = new ScriptedCharger(OcppVersion.V2_0_1);
         charger.resultsByCallText.put(
