@@ -18,10 +18,12 @@ The region rejects a corrected export that would replace net energy without an i
 
 We first reported that for imports too. The property test of split files failed: the two directions come in separate files, each with its own gaps, and such files must import with exit status 0. So an import still counts per channel.
 
+The first fix rejected the export only beside an empty import cell. A test of it showed that a file of exports alone still turned 1,000 Wh into -100, or revived a superseded import, so the rule now has no such condition.
+
 ## Cost
 
-None measured. The unreleased readings entry has one more status; stored values of 44df8a5a never have it.
+A correction of net energy whose exports precede its imports by a whole batch must be sent twice; the first report names the lines. The unreleased readings entry has one more status; stored values of 44df8a5a never have it.
 
 ## Tests
 
-`PremisesMetersTest`: `fillsAnEmptyRowFromItsImportAlone`, `reportsAValueThatAMissingDirectionHides` and `erasesNoReadingByTheEmptyCellsOfACorrection`. All failed before the fix.
+`PremisesMetersTest`: `fillsAnEmptyRowFromItsImportAlone`, `reportsAValueThatAMissingDirectionHides`, `replacesNoNetEnergyByACorrectedExportAlone` and `erasesNoReadingByTheEmptyCellsOfACorrection`. All failed before the fix.

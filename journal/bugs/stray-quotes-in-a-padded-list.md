@@ -1,4 +1,4 @@
-# Stray quotes hid a home in a list with spaces, and an ended row refused a valid list
+# Stray quotes hid a home in a list with spaces
 
 ## How it showed
 
@@ -11,10 +11,11 @@ A separator before a space was always taken for punctuation. And the ended row h
 
 ## Fix
 
-Such a separator is punctuation only if the header has none. Dropping the rule would refuse `"Doe, John",1004,1003,` wherever an account number equals a home's.
-A reading that moves the end counts only if another row has something like a date in the column that receives it, or the list has one row.
+Such a separator is punctuation only if the header has none outside its quotes. Dropping the rule would refuse `"Doe, John",1004,1003,` wherever an account number equals a home's.
+We first counted quoted spaces too, and a test of the fix found that the header `"Name (Last, First)"` then refused a valid list. A list whose rows have the spaces, but not its header, keeps the bug.
 
-Two cases remain. A list whose rows have the spaces, but not its header, keeps the first bug. A shifted date in a column that has no other is taken as the end, and the import names that line as ended.
+**The ended row still refuses its list.** We accepted it if no other row had a date in the column to which its end would move. That test then showed `1006,"Doe,Ventilator",,2020-06-30,` skipped as ended, under a column `Certified` that was otherwise empty.
+The two rows have one shape, and a refusal that names the line is the safer error, so we undid it.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None measured.
 
 ## Tests
 
-`StrayQuotesTest` now also writes `, ` and `; `, and `ProtectiveImportTest.acceptsAnEndedRowWhoseOtherReadingPutsItsEndAmongNotes` has both sides. Both failed before the fix.
+`StrayQuotesTest` now also writes `, ` and `; `, and failed before the fix, as did `ProtectiveImportTest.takesAQuotedCommaOfTheHeaderForPunctuation`. `acceptsAnEndedRowWithAQuotedNameAndEmptyValues` is expected to fail.

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,17 +36,12 @@ final class ExemptionFileParser {
     private static final int MAX_ROW_COUNT = 500_000;
     private static final Pattern NO_END =
             Pattern.compile("(?i)|never|none|n/a|permanent|indefinite|9999\\W.*|\\d+\\W\\d+\\W9999\\b.*");
-    private static final Pattern DATE_SHAPE = Pattern.compile("\\w+\\W+\\w+\\W+\\d|\\d{5}");
 
     private final CsvReader reader;
     private final Column deviceIds;
     private final Column homeIds;
     private final List<Column> reasons;
     private final Column ends;
-    private final List<Column> noteColumns;
-    /** The indexes of the {@link #noteColumns} in which some row may have a date. */
-    private final BitSet dateIndexes = new BitSet();
-
     private final List<ZoneId> zones;
     private final Instant now;
     private final SpellingCheck deviceSpellings;
@@ -56,9 +50,6 @@ final class ExemptionFileParser {
     record Row(long lineNumber, ExemptionRequest request) {}
 
     private record TextRow(long lineNumber, String deviceId, String homeId, String reason, String end) {}
-
-    /** @param endIndex the index of the note column to which the row's end moves, or -1 */
-    private record OtherReading(TextRow row, int endIndex) {}
 
     /** @param zones the regions' time zones; an end without a UTC offset is taken in the one where it comes last */
     ExemptionFileParser(CsvReader reader, List<ZoneId> zones, Instant now) {
@@ -72,30 +63,26 @@ final class ExemptionFileParser {
         reasons = reader.listColumns("reason");
         ends = reader.getColumn("until");
         reader.checkSimilarNames();
-        noteColumns = Stream.concat(reasons.stream(), reader.listUndeclaredColumns().stream())
-                .toList();
         deviceSpellings = new SpellingCheck(reader, IdentifierColumn.DEVICE_ID);
         homeSpellings = new SpellingCheck(reader, IdentifierColumn.HOME_ID);
     }
 
     List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions) throws IOException {
         List<TextRow> rows = new ArrayList<>();
-        ListMultimap<Long, OtherReading> otherReadingsByLine = ArrayListMultimap.create();
+        ListMultimap<Long, TextRow> otherReadingsByLine = ArrayListMultimap.create();
         while (reader.nextRow()) {
             if (rows.size() == MAX_ROW_COUNT) {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
             rows.add(readRow());
-            for (int index = 0; index < noteColumns.size(); index++) {
-                if (!dateIndexes.get(index)
-                        && DATE_SHAPE
-                                .matcher(noteColumns.get(index).getRawText())
-                                .lookingAt()) {
-                    dateIndexes.set(index);
-                }
-            }
-            reader.forEachOtherReading(
-                    () -> otherReadingsByLine.put(reader.getLineNumber(), readOtherReading(rows.getLast())));
+            reader.forEachOtherReading(() -> otherReadingsByLine.put(
+                    reader.getLineNumber(),
+                    new TextRow(
+                            reader.getLineNumber(),
+                            deviceIds.getRawText(),
+                            homeIds.getRawText(),
+                            "",
+                            ends.getRawText())));
         }
         if (rows.isEmpty()) {
             throw reader.createError("no home or device follows the header");
@@ -113,12 +100,7 @@ final class ExemptionFileParser {
         for (TextRow row : rows) {
             otherReadingsByLine
                     .get(row.lineNumber())
-                    .forEach(other -> checkOtherReading(
-                            row,
-                            other.row(),
-                            rows.size() == 1 || other.endIndex() < 0 || dateIndexes.get(other.endIndex()),
-                            format,
-                            directory));
+                    .forEach(other -> checkOtherReading(row, other, format, directory));
         }
         Map<String, Optional<Instant>> endsByText = new HashMap<>();
         return rows.stream()
@@ -152,23 +134,12 @@ final class ExemptionFileParser {
                 ends.getOptionalText());
     }
 
-    private OtherReading readOtherReading(TextRow row) {
-        return new OtherReading(
-                new TextRow(row.lineNumber(), deviceIds.getRawText(), homeIds.getRawText(), "", ends.getRawText()),
-                Lists.transform(noteColumns, Column::getRawText).indexOf(row.end()));
-    }
-
-    /**
-     * Throws if {@code row} is also valid as {@code other}, which protects another enrolled home or device, or one whose end has passed in {@code row}.
-     *
-     * @param canEndMove false if {@code other} has the end of {@code row} in a column where no other row has a date
-     */
-    private void checkOtherReading(
-            TextRow row, TextRow other, boolean canEndMove, @Nullable DateFormat format, DeviceDirectory directory) {
+    /** Throws if {@code row} is also valid as {@code other}, which protects another enrolled home or device, or one whose end has passed in {@code row}. */
+    private void checkOtherReading(TextRow row, TextRow other, @Nullable DateFormat format, DeviceDirectory directory) {
         Instant end = parseEnd(row, format).orElse(Instant.MAX);
         boolean isLonger;
         try {
-            isLonger = parseEnd(other, format).orElse(Instant.MAX).isAfter(now) && !end.isAfter(now) && canEndMove;
+            isLonger = parseEnd(other, format).orElse(Instant.MAX).isAfter(now) && !end.isAfter(now);
         } catch (InvalidInputException _) {
             // With an invalid end, other cannot be what the source wrote.
             return;

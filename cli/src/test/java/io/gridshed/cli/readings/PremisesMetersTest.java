@@ -385,6 +385,23 @@ class PremisesMetersTest {
     }
 
     @Test
+    void replacesNoNetEnergyByACorrectedExportAlone() throws IOException {
+        registerMeters("net-only,net-only,a");
+        String header = "meter_id,interval_start,interval_seconds,wh,direction,revision\n";
+        cluster.runForJson(
+                "readings import",
+                writeFile(header
+                        + "net-only,@0,900,1000,net,2\nnet-only,@1,900,5000,import,1\nnet-only,@1,900,1000,net,2\n"));
+
+        var output = cluster.runCli(
+                "readings correct --reason misread",
+                writeFile(header + "net-only,@0,900,100,export,0\nnet-only,@1,900,100,export,0\n"));
+
+        assertThat(listNetValues("net-only")).containsExactly(1000, 1000);
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+    }
+
+    @Test
     void readsAnEmptyImportAsZeroOnlyBesideANonzeroExport() throws IOException {
         registerMeters("solar,solar,a");
 

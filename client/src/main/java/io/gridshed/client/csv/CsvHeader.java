@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 final class CsvHeader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
     private static final int MAX_LISTED_NAME_COUNT = 20;
+    private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
 
     /** Under a wrong separator, quotes stay in the names, or several columns are read as one. */
@@ -175,13 +177,14 @@ final class CsvHeader {
     private static Optional<CsvHeader> parseHeader(
             String text, long lineNumber, ColumnMapping mapping, List<String> requiredColumns) throws IOException {
         List<CsvHeader> candidates = new ArrayList<>();
-        String firstLine = text.lines().findFirst().orElse("");
+        String unquotedLine =
+                QUOTED_TEXT.matcher(text.lines().findFirst().orElse("")).replaceAll("");
         for (char separator : List.of(',', ';', '\t', '|')) {
             try {
                 CsvRecord record = new CsvRecords(Reader.of(text), separator, lineNumber, 0).readRecord();
                 if (record != null) {
                     candidates.add(new CsvHeader(
-                            record, separator, firstLine.contains(separator + " "), mapping, requiredColumns));
+                            record, separator, unquotedLine.contains(separator + " "), mapping, requiredColumns));
                 }
             } catch (JsonProcessingException _) {
                 // A title may have an unclosed quote.

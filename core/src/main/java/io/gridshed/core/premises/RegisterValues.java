@@ -85,10 +85,10 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
                         .anyMatch(offset -> other.isMissing(offset) && other.ranks[offset] != rank);
     }
 
-    /** Returns whether an export in the range would replace net energy, beside an import that is missing. */
-    public boolean hasNetEnergyWithoutImport(long startInterval, long endInterval) {
+    /** Returns whether net energy counts anywhere in the range. */
+    public boolean hasNetEnergy(long startInterval, long endInterval) {
         return streamOffsets(startInterval, endInterval)
-                .anyMatch(offset -> isNetCounted(offset) && net.hasEnergy(offset) && imported.isMissing(offset));
+                .anyMatch(offset -> isNetCounted(offset) && net.hasEnergy(offset));
     }
 
     private IntStream streamOffsets(long startInterval, long endInterval) {

@@ -211,7 +211,7 @@ final class PremisesComparison {
         }
     }
 
-    /** Rejects the corrected exports that would turn net energy into a missing value. */
+    /** Rejects the corrected exports that would replace net energy. An import of the same correction has already replaced it. */
     private List<SeriesChunk> removeErasingExports(
             MeterReadings meter, SeriesChunk chunk, Function<SeriesChunk, RegisterValues> getRegister) {
         if (!batch.getIsCorrection() || Channel.fromSeriesCode(chunk.getSeriesCode()) != Channel.EXPORT) {
@@ -223,7 +223,7 @@ final class PremisesComparison {
                 meter,
                 chunk,
                 (startMillis, endMillis) ->
-                        register.hasNetEnergyWithoutImport(grid.getInterval(startMillis), grid.getInterval(endMillis))
+                        register.hasNetEnergy(grid.getInterval(startMillis), grid.getInterval(endMillis))
                                 ? "has net energy, which an export alone cannot correct. Send its import too"
                                 : null,
                 parts);
