@@ -12,6 +12,7 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
@@ -30,6 +31,7 @@ import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;
+import io.gridshed.server.openadr.OpenAdrJson;
 import io.gridshed.server.registry.StepViews;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,6 +73,9 @@ record EventDispatcher(
                             && link.getEventIdsCount() == 0
                             && (planner.hasPayload() || !isOnlyForTelemetry(event, planner))) {
                         planner.checkFirstRevision(modifiedMillis);
+                    }
+                    if (isNewDispatch(base, planner, program)) {
+                        link.clearAnchorMillis();
                     }
                     setAnchors(link, planner, findEvent(base), modifiedMillis);
                     prepareOperation(operation, object, event, program);
@@ -163,12 +168,24 @@ record EventDispatcher(
     boolean isNextEventDue(OpenAdrObject object) {
         long nowMillis = replica.getEarliestEpochMillis();
         return OpenAdrTable.hasNextShed(object)
+                && links.listLinks().stream()
+                        .allMatch(link -> isRegionReady(link, object.getLink().getNextShedMillis() - nowMillis))
                 && !isCancelledByOperator(object)
                 && findEvent(object)
                         .filter(event -> !EventTable.hasEnded(event, nowMillis))
-                        .isEmpty()
-                && (object.getLink().getNextShedMillis() <= nowMillis + MIN_LEAD_MILLIS
-                        || links.listLinks().stream().noneMatch(RegionLink::isCutOff));
+                        .isEmpty();
+    }
+
+    /** Returns whether the region answers and its cancels are merged, or a shed in {@code leadMillis} cannot wait for that. */
+    private boolean isRegionReady(RegionLink link, long leadMillis) {
+        if (link.isCutOff() || leadMillis <= 0) {
+            return leadMillis <= MIN_LEAD_MILLIS;
+        }
+        long mergedSequence = replica.readState(
+                state -> state.getCells().getCell(link.getRegion()).getLocalActionSequence());
+        return link.findRecentContact()
+                .filter(contact -> contact.status().getLastLocalActionSequence() <= mergedSequence)
+                .isPresent();
     }
 
     /** Returns a link to the events of {@code id}, if any exist. A restored center may have recovered them without their OpenADR object. */
@@ -184,9 +201,53 @@ record EventDispatcher(
                 .filter(_ -> object.getLink().getEventIdsCount() > 0);
     }
 
+    /**
+     * Returns whether "now" in the revision of {@code planner} stands for that revision's time, since {@code base} sheds nothing.
+     * Refuses changed sheds that would lie wholly in the past of an event that has ended.
+     */
+    private boolean isNewDispatch(OpenAdrObject base, StepPlanner planner, Program program) {
+        EventLink link = base.getLink();
+        long anchorMillis = link.getAnchorMillis();
+        if (anchorMillis == 0 || !planner.hasShed() || !planner.isAnchored()) {
+            return false;
+        }
+        if (base.hasOrigin() && link.getEventIdsCount() == 0) {
+            return true;
+        }
+        long nowMillis = replica.getEarliestEpochMillis();
+        if (link.getIsCancelled() || isCancelledByOperator(base) || planner.shedsAfter(anchorMillis, nowMillis)) {
+            return false;
+        }
+        List<EventStep> storedSteps;
+        try {
+            Event stored = OpenAdrJson.parseDocument(Documents.readStoredDocument(base), Event.class);
+            storedSteps = new StepPlanner(stored, program, settings).planSteps(anchorMillis, anchorMillis);
+        } catch (InvalidInputException _) {
+            // The program or its settings have changed, so the revisions are not comparable.
+            return false;
+        }
+        if (storedSteps.stream().allMatch(step -> step.getWatts() == 0)) {
+            return true;
+        }
+        checkInput(
+                findEvent(base)
+                                .filter(event -> EventTable.hasEnded(event, nowMillis))
+                                .isEmpty()
+                        || storedSteps.equals(planner.planSteps(anchorMillis, anchorMillis)),
+                "Every interval that sheds has already ended, since the start 0001-01-01 stands for %s; send an absolute start"
+                        .formatted(Instant.ofEpochMilli(anchorMillis)));
+        return false;
+    }
+
     /** Stores the times on which the steps depend besides the document. An amendment moves neither, but restarts an open-ended shed that has ended. */
     private void setAnchors(
             EventLink.Builder link, StepPlanner planner, Optional<EventRecord> current, long modifiedMillis) {
+        if (link.getRequestedEndMillis() == 0 && link.getOpenEndedStartMillis() != 0) {
+            // A link of version 5 lacks this time, without which an operator's earlier end would pass for the bound.
+            current.ifPresent(
+                    event -> link.setRequestedEndMillis(Math.max(link.getOpenEndedStartMillis(), event.getStartMillis())
+                            + settings.openEndedDuration().toMillis()));
+        }
         if (!planner.hasPayload()) {
             return;
         }

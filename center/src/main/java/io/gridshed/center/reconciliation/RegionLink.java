@@ -120,6 +120,11 @@ public final class RegionLink {
         return Optional.ofNullable(lastContact);
     }
 
+    /** Returns the last contact, unless it is older than {@link #MAX_CONTACT_GAP}. */
+    public Optional<Contact> findRecentContact() {
+        return getLastContact().filter(this::isRecent);
+    }
+
     public RegionStatus fetchStatus() {
         long sentNanos = timeSource.getMonotonicNanos();
         try {

@@ -6,10 +6,15 @@ import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Closer;
+import io.gridshed.center.CenterSettings;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.EventQuoter;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
@@ -21,11 +26,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One OpenADR event, served or polled, that outlasts the events which it dispatches. */
 class StandingEventTest {
     private static final Caller OPERATOR = new Caller("admin", "request");
     private static final String POLLED_ID = RegionViews.deriveId("oe-", "iso/e1");
+    private static final String NOW = "0001-01-01T00:00:00Z";
     private static final int DAY_MINUTES = 24 * 60;
 
     private final Closer closer = Closer.create();
@@ -174,6 +182,85 @@ class StandingEventTest {
 
         client.awaitAnyRun("telemetry");
         assertThat(requestCount).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 60})
+    void shedsFromTheAmendmentOfAPolledEventOfZero(int idleMinutes) throws IOException {
+        ObjectNode request = createEventDocument("p1", NOW, 0);
+        request.withObject("/intervalPeriod").put("duration", "P9999Y");
+        request.putArray("reportDescriptors").addObject().put("payloadType", "DEMAND");
+        server.putEvent("e1", START, request);
+        TestCenter client = startClient();
+        waitUntil().until(() -> !server.reports.isEmpty());
+        client.advanceMinutes(idleMinutes);
+
+        server.putEvent("e1", getTime(idleMinutes), createEventDocument("p1", NOW, 500));
+
+        client.awaitRun("poll", "success");
+        assertThat(client.replica.<Boolean>readState(
+                        state -> state.getEvents().findEvent(POLLED_ID).isPresent()))
+                .isTrue();
+        assertThat(client.awaitTarget(POLLED_ID, 500_000).getEndMillis())
+                .isEqualTo(getTime(idleMinutes + 10).toEpochMilli());
+    }
+
+    @Test
+    void refusesAnotherShedFromNowUnlessItAmendsAnEventOfZero() {
+        String id = createEvent(createEventDocument(programId, NOW, 500));
+        center.advanceMinutes(30);
+        replaceEvent(id, createEventDocument(programId, NOW, 500).put("eventName", "renamed"));
+
+        assertThat(center.sendRequest("PUT", "/events/" + id, createEventDocument(programId, NOW, 600))
+                        .status())
+                .isEqualTo(400);
+
+        replaceEvent(id, createEventDocument(programId, NOW, 0));
+        replaceEvent(id, createEventDocument(programId, NOW, 600));
+        assertThat(center.awaitTarget(id + "-2", 600_000).getEndMillis())
+                .isEqualTo(getTime(40).toEpochMilli());
+    }
+
+    @Test
+    void keepsAnOperatorsEndOfAnOpenEndedShedWhoseLinkHasNoRequestedEnd() {
+        String id = createEvent(createOpenEndedDocument(500));
+        center.services.events().amendEvent(OPERATOR, id, new AmendRequest(null, null, getTime(2), null, null, null));
+        var store = new ObjectStore(center.replica);
+        OpenAdrObject.Builder released = ObjectStore.createSuccessor(center.replica.readState(state ->
+                state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, id).orElseThrow()));
+        released.getLinkBuilder().clearRequestedEndMillis();
+        store.commitRequest(
+                ObjectStore.createCaller("openadr"),
+                "amend_event",
+                ImmutableMap.of("id", id),
+                operation -> operation.getOpenadrChangeBuilder().setObject(released));
+        center.advanceMinutes(15);
+
+        assertThat(center.sendRequest("PUT", "/events/" + id, createOpenEndedDocument(600))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void createsNoLaterEventBeforeARegionHasAnswered() {
+        String id = createEvent(createSchedule(programId));
+        OpenAdrObject object = center.replica.readState(state ->
+                state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, id).orElseThrow());
+        center.advanceMinutes(20);
+        var links = new RegionLinks(center.context, Duration.ofSeconds(60));
+        var dispatcher = new EventDispatcher(
+                OpenAdrSettings.DEFAULT,
+                center.replica,
+                new ObjectStore(center.replica),
+                new EventQuoter(center.context::config, CenterSettings.DEFAULT, center.replica, links),
+                links);
+
+        assertThat(dispatcher.isNextEventDue(object)).isFalse();
+
+        waitUntil().until(() -> {
+            links.getLink("north").fetchStatus();
+            return dispatcher.isNextEventDue(object);
+        });
     }
 
     private TestCenter startClient() throws IOException {

@@ -29,6 +29,7 @@ import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.LocalAction;
@@ -60,6 +61,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -71,6 +73,8 @@ import org.roaringbitmap.RoaringBitmap;
  * logged as refused, so that its replay cannot take effect.
  */
 public final class LocalOperations {
+    private static final Pattern LATER_EVENT_ID = Pattern.compile("oe-[0-9a-f]{16}-[0-9]+");
+
     private final String region;
     private final ControlLog control;
     private final RegionStateMachine state;
@@ -102,7 +106,9 @@ public final class LocalOperations {
     public OperationResponse cancelEvent(LocalAction.Builder action, String eventId, CancelRequest request) {
         checkNotRestored();
         setCancel(action, LocalCancel.newBuilder().addEventIds(eventId), request);
-        commitChange(action, "cancel_event", () -> findUnknownEvent(eventId));
+        LocalAction.Builder requested = action.clone();
+        action.getCancelBuilder().addAllEventIds(listLaterEventIds(eventId));
+        commitChange(requested, action, "cancel_event", () -> findUnknownEvent(eventId));
         return createResponse(
                 action, null, summarizeEvent(state.findEvent(eventId).orElseThrow()), null);
     }
@@ -298,6 +304,16 @@ public final class LocalOperations {
         return Optional.ofNullable(request.eventId()).flatMap(this::findUnknownEvent);
     }
 
+    /** Returns the unfinished events {@code ID-2}, {@code ID-3} and so on, if {@code eventId} identifies an OpenADR event. */
+    private List<String> listLaterEventIds(String eventId) {
+        return state.getEvents().stream()
+                .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .map(RegionEvent::getEventId)
+                .filter(otherId -> otherId.startsWith(eventId + "-")
+                        && LATER_EVENT_ID.matcher(otherId).matches())
+                .toList();
+    }
+
     private Optional<String> findUnknownEvent(String eventId) {
         return state.findEvent(eventId).isEmpty()
                 ? Optional.of(describeUnknownId("event_id", eventId))
@@ -348,7 +364,7 @@ public final class LocalOperations {
         boolean isRefused = state.findAuditRecord(action.getRequestId())
                 .filter(record -> record.getAction().hasRefusedAction())
                 .isPresent();
-        checkDecision(isRefused ? requested : action, result);
+        checkDecision(isRefused || action.hasCancel() ? requested : action, result);
     }
 
     private static LocalAction createRefusedAction(LocalAction.Builder action, String name, String detail) {

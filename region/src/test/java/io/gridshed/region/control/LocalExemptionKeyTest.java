@@ -192,6 +192,27 @@ class LocalExemptionKeyTest {
         }
     }
 
+    @Test
+    void cancelsTheLaterEventsOfAnOpenAdrEventAndReplaysThatCancel() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        String id = "oe-0123456789abcdef";
+        List<String> eventIds = List.of(id, id + "-2", id + "-other", "oe-0123456789abcdee-2");
+        eventIds.forEach(eventId -> control.deliverEvent(createSpec(eventId, control.getRegionTimeMillis() + 600_000))
+                .join());
+
+        cancelEvent(control, id);
+        control.deliverEvent(createSpec(id + "-3", control.getRegionTimeMillis() + 600_000))
+                .join();
+        cancelEvent(control, id);
+
+        assertThat(eventIds)
+                .map(eventId ->
+                        control.getState().findEvent(eventId).orElseThrow().isRunning())
+                .containsExactly(false, false, true, true);
+    }
+
     private static RegionObservations createObservations(RegionStateMachine state) {
         return PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     }
