@@ -26,10 +26,11 @@ export function listProofIntervals(
   const intervalMillis = parameters.interval_seconds * 1000;
   const startMillis = Date.parse(parameters.window_start);
   const windowCount = (Date.parse(parameters.window_end) - startMillis) / intervalMillis;
+  const settledEnd = findSettledEnd(row.participant, windowCount);
   /** @type {[endOffset: number, name: string][]} */
   const periods = [
     [0, "Ramp-in"],
-    [findSettledEnd(row.participant, windowCount), "Event"],
+    [windowCount, "Event"],
     [windowCount + (parameters.event?.ramp_out_interval_count ?? 0), "Ramp-out"],
   ];
   const indexesByOffset = new Map(readings.interval_offsets.map((offset, index) => [offset, index]));
@@ -50,7 +51,8 @@ export function listProofIntervals(
       const meteredWh = readings.energy_wh[index];
       const flags = readings.flags[index] ?? 0;
       const periodOffset = offset < 0 && end > 0 && windowCount > 0 ? 0 : offset;
-      const period = periods.find(([endOffset]) => periodOffset < endOffset)?.[1] ?? "Rebound";
+      const isOverrun = offset >= windowCount && 2 * settledEnd >= offset + end;
+      const period = isOverrun ? "Event" : (periods.find(([endOffset]) => periodOffset < endOffset)?.[1] ?? "Rebound");
       const share = computeShare(row.participant, offset, end);
       const isExcluded = share === 0;
       const exclusions = [
@@ -70,7 +72,7 @@ export function listProofIntervals(
         shedWh: isCounted ? share * (Number(baselineWh) - Number(meteredWh)) : undefined,
         notes: [
           ...exclusions,
-          ...(period === "Event" && offset >= windowCount ? ["Overrun: the device had missed its release"] : []),
+          ...(isOverrun ? ["Overrun: the device had missed its release"] : []),
           ...(end > offset + 1 ? [`Reading of ${(end - offset) * parameters.interval_seconds} s`] : []),
           ...(share > 0 && share < 1 ? [`${(100 * share).toFixed(1)}% credited to this event`] : []),
           ...READING_FLAGS.filter(([bit]) => flags & bit).map(([, label]) => label),

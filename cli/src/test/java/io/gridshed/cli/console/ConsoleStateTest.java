@@ -724,6 +724,8 @@ class ConsoleStateTest {
     void showsTheRampsAndMissingIntervalsOfAProofAsItsRowCountsThem() {
         tab.editResponses("**/proof?*", proof -> {
             shareFirstInterval(proof);
+            // The shares of the real window would be an overrun of the shortened one.
+            proof.withObject("/row/participant").putArray("interval_shares");
             ObjectNode readings = proof.withObject("/readings");
             List.of("interval_offsets", "energy_wh", "flags")
                     .forEach(name -> readings.withArray(name).remove(0));
