@@ -70,6 +70,7 @@ The machine is busy, not waiting: no phase waits for a disk, and shards wait for
 
 None of these was worked on. 10M devices [overload this machine](../docs/performance.md#5m-and-10m-devices-on-one-machine).
 
-## A wrong total that the runs showed
+## An incomplete total that the runs showed
 
 The result was requested 65 s after the cancel, with readings of 60 s. Its error was -24.7%, -24.3% and +0.3%. The alternating runs of 44df8a5a had -3.3%, -0.8% and -1.0%, and a trial of that release with 20,000 devices -15.8%.
+We feared a regression. At 20,000 devices the cause was [the event's phase in the grid](bugs/short-event-compared-without-readings.md): its last interval was not yet uploaded, and the result stated its coverage of 76%. So some of these runs verified fewer readings than others.
