@@ -21,6 +21,7 @@ The lists below have every entry, by subject.
 
 ## Audits and runs at scale
 
+- [Where the main job's time goes](where-the-time-goes.md)
 - [What the fixes after 44df8a5a cost](cost-of-fixes-after-44df8a5a.md)
 - [Audit of zones, lost sites, equipment, markets, sign-on and webhooks](audit-of-zones-sites-and-markets.md)
 - [Audit of payments, premises meters and access](audit-of-payments-and-access.md)
@@ -44,6 +45,7 @@ The lists below have every entry, by subject.
 
 ## Selection and control
 
+- [Attempts to hold the target better, which failed](failed-attempts-at-the-target.md)
 - [What an amend may change](amend-invariants.md)
 - [One plan over the whole event](event-plan.md)
 - [The plan decides the rotation](planned-rotation.md)
@@ -94,6 +96,7 @@ The lists below have every entry, by subject.
 
 ## Gateway
 
+- [Why a saturated machine stayed overloaded](overload-collapse.md)
 - [Gateway roofline](gateway-roofline.md)
 - [Gateway threads, and the first profiles](gateway-profiling.md)
 - [The datagram path](datagram-path.md)
@@ -132,6 +135,8 @@ The lists below have every entry, by subject.
 
 ## Readings and results
 
+- [A readings log whose load does not depend on its speed](readings-backpressure.md)
+- [Shed after a missed release](overruns.md)
 - [The roster of an event](event-roster.md)
 - [The payment ledger](payment-ledger.md)
 - [The reading store: sorted segment files, not RocksDB](reading-store.md)
@@ -155,6 +160,8 @@ The lists below have every entry, by subject.
 
 ## Operator interfaces
 
+- [One OpenADR event dispatches many events](standing-events.md)
+- [A review is the center's answer](console-reviews.md)
 - [The change feed](change-feed.md)
 - [Telemetry without work per client](telemetry.md)
 - [The structure and length of the manual](manual.md)

@@ -12,6 +12,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A cancel with a ramp dropped a pending amend](ramp-cancel-drops-amend.md)
 - [A cancel's hard end came from one center node's clock](hard-end-from-center-clock.md)
 - [A cancel's ramp or a move restarted the duration limit](duration-limit-restarts.md)
+- [A cancelled event paid for pre-cooling that was only planned](planned-precooling-pays-credits.md)
 - [A cancelled event ran again after the loss of the center and a region](cancelled-event-after-double-loss.md)
 - [A cancelled event that pre-cooled no device paid every candidate](cancelled-precooling-pays-every-candidate.md)
 - [A cell that started with clocks ahead ended timed exemptions](unconfirmed-time-ends-exemptions.md)
@@ -19,14 +20,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A cell that was known to run on old disks kept curtailing](rolled-back-cell-keeps-curtailing.md)
 - [A cell whose disks are all slow confirms no cancel (open)](slow-cell-keeps-cancel-pending.md)
 - [A cell with slow disks confirmed no cancel](slow-cell-confirms-nothing.md)
+- [A center from an old copy of its archive repeats a payment run](old-archive-reuses-run-number.md)
 - [A center node with a fast clock acknowledged `cancel-all` and cancelled nothing](cancel-all-on-fast-center-clock.md)
 - [A center node with a fast clock acknowledged an amendment without effect](openadr-unchecked-clock.md)
+- [A change of connector lost the former vendor's late readings](connector-change-loses-readings.md)
 - [A change of method after retention destroyed an event's baselines](method-change-after-retention.md)
 - [A change of type kept the old type's limits](type-change-keeps-limits.md)
 - [A changed season start erased counts, or reset none](season-start-and-counts.md)
 - [A charger accepted every RFID tag](charger-accepts-every-tag.md)
 - [A charger confirms its release, and its exemption stays pending](unreachable-confirmation-dropped.md)
 - [A charger that reconnected after its release stayed at 0 A](reconnected-charger-not-resumed.md)
+- [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
 - [A command that arrives late can break a rest or a season's count (open)](late-command-exceeds-limit.md)
 - [A connector sends a curtailment after an acknowledged cancel](curtailment-sent-after-cancel.md)
@@ -35,8 +39,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A corrected rate or resource was acknowledged without effect](dated-terms-without-effect.md)
 - [A correction had no effect after its device had moved back](correction-after-move-back.md)
 - [A correction in a moved device's new region left the paid value unchanged](correction-misses-former-region.md)
+- [A correction of one direction left a gap missing, or erased a reading](correction-of-one-direction.md)
 - [A correction was reported as refused, and applied](correction-refused-but-applied.md)
 - [A crash between two steps of the upgrade stopped a site's other nodes](crash-during-upgrade-stops-site.md)
+- [A curtailment replaced the TxProfile of a former system](former-transaction-profile-replaced.md)
 - [A cut export looks complete](truncated-export-looks-complete.md)
 - [A cut-off region did not resume after a long gap](cut-off-region-does-not-resume.md)
 - [A daily total or an empty temperature refused a whole file](daily-totals-and-weather-gaps-refuse-file.md)
@@ -53,6 +59,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A drill calls production's webhooks](drill-calls-production-webhooks.md)
 - [A failed write of the term was neither logged nor fatal](failed-term-write.md)
 - [A far-future end refused a medical list](far-future-exemption-end.md)
+- [A feeder exceeded its limit, and no excess was shown](feeder-excess-not-shown.md)
 - [A feeder's event curtailed other feeders](openadr-hidden-target-widens-scope.md)
 - [A feeder's move was refused, but moved a part of the feeder](refused-feeder-move-moves-devices.md)
 - [A feeder's planned rebound assumed a uniform draw](feeder-plan-assumes-uniform-draw.md)
@@ -61,12 +68,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A former region counted the readings of a moved device that had returned to normal](former-region-counts-returned-device.md)
 - [A former region kept a device's old meter range](former-region-meter-range.md)
 - [A former region's OpenADR server acknowledged a report that it discarded](former-region-drops-acknowledged-report.md)
+- [A former region's batch adapter released a moved device](former-region-releases-moved-device.md)
 - [A former sole voter elected itself on an empty or old disk](former-sole-voter-elects-itself.md)
 - [A group curtails an exempt member that has changed its connector](connector-change-curtails-exempt-member.md)
 - [A group of two device types is selected but never commanded](mixed-group-never-commanded.md)
 - [A header with a digit passed for the first row under a title](header-taken-for-data.md)
 - [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
 - [A home saw its device's curtailments in an earlier home](new-home-sees-earlier-curtailments.md)
+- [A home's first program got all of its premises energy](first-premises-program-gets-all-energy.md)
+- [A key rotation ended the opt-outs that a vendor had reported](key-rotation-ends-vendor-opt-out.md)
 - [A key that was rotated after a restore was refused as wrong during a move](rotated-key-refused-after-restore.md)
 - [A lagging node accepted a revoked key](revoked-key-on-lagging-node.md)
 - [A lagging node stored readings of moved devices and revoked keys](lagging-node-stores-readings.md)
@@ -80,9 +90,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A leader without a valid clock or observations kept the leadership](leader-without-clock.md)
 - [A listed event was cancelled for good after a 404](openadr-listed-event-cancelled.md)
 - [A long cancel ramp ended with the leases](cancel-ramp-cut-by-lease.md)
+- [A long failover released the devices that an emergency had displaced](displaced-devices-released-after-failover.md)
 - [A long forwarding backlog discarded the whole backup](backup-discarded-after-forwarding.md)
 - [A lost answer to a poll acknowledges an exemption](lost-poll-confirms-release.md)
 - [A lost region forgets the cancels and exemptions that it has just acknowledged](lost-region-forgets-local-actions.md)
+- [A market adjusted a battery's baseline](market-adjusts-battery-baseline.md)
+- [A market excluded members where the event had no round](market-without-round-excludes-members.md)
+- [A market ignored a move or a change of home during the event](market-omits-changes-in-event.md)
 - [A medical list failed at a region's URL](medical-list-at-region-url.md)
 - [A medical list was added twice after a restore of the center](medical-list-duplicated-after-restore.md)
 - [A medical list's end with dots was always read with the day first](dotted-end-read-day-first.md)
@@ -92,6 +106,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A moved charger lost the interval of its move](moved-charger-loses-interval.md)
 - [A moved device gives up its region's nodes](moved-device-gives-up-its-nodes.md)
 - [A moved device's events could not be counted again](moved-device-season-recount.md)
+- [A moved feeder hid the shed of its former region](moved-feeder-hides-shed.md)
+- [A narrower scope exceeded the approval threshold, or waited for an approver](narrower-scope-exceeds-threshold.md)
 - [A narrower scope waited for approval](narrower-scope-waits-for-approval.md)
 - [A new generation depends on unchecked chunks, and a restart can lose the archive's end](archive-reuses-earlier-chunks.md)
 - [A new leader that was behind in applying stopped its site](new-leader-behind-in-applying.md)
@@ -103,7 +119,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A paused node committed an import a second time](paused-node-repeats-import.md)
 - [A paused node took a file that its client had given up](paused-node-takes-abandoned-file.md)
 - [A payment run left homes unpaid, often without an omission](run-leaves-homes-unpaid.md)
+- [A pending cancel said that a region which had it still followed the schedule](pending-cancel-blames-region.md)
 - [A polled event with a reused identifier was dropped silently](openadr-reused-identifier.md)
+- [A polled request for telemetry stopped, was dropped, or outlasted its deletion](polled-telemetry-request-lost.md)
 - [A polled server's cancel was not followed](openadr-polled-cancel-missed.md)
 - [A postponement used up the duration limit](postponement-uses-duration-limit.md)
 - [A premises row was reported as counted while another value stayed in effect](premises-row-counted-without-effect.md)
@@ -116,19 +134,28 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A rebuilt cell did not know when it had owned a device](rebuilt-cell-forgets-moves.md)
 - [A rebuilt cell never settled an event that resumed in it](rebuilt-cell-never-settles-resumed-event.md)
 - [A rebuilt cell redirected a curtailed device without releasing it](rebuilt-cell-redirects-before-release.md)
+- [A reconciliation deducts a correction twice, or hides an overpayment](reconcile-misreads-billed-amounts.md)
+- [A reconciliation takes back the pay for a lost event](reconcile-reclaims-a-lost-event.md)
+- [A reconnect after a release left a vehicle without charge](reconnect-leaves-charger-suspended.md)
 - [A refused snapshot chunk restored a deposed leader's membership](membership-from-refused-chunk.md)
 - [A region on old disks shows `ready`, or keeps selecting devices](old-readings-log-shows-ready.md)
+- [A region refuses the replay of an earlier release's cancel](local-cancel-replay-after-upgrade.md)
+- [A region showed a later hard end for an event that had finished](early-finish-shows-scheduled-hard-end.md)
 - [A region that left the scope hid the plan](dropped-region-hides-plan.md)
 - [A region whose homes were offline kept its share, without a shortfall](offline-region-keeps-share.md)
 - [A region with 45,000 results cannot be rebuilt](rebuild-fails-after-many-results.md)
 - [A region without a first snapshot of each log cannot be restored](restore-needs-every-first-snapshot.md)
 - [A region's `cancel-all` between two runs did not stop the later ones](openadr-regional-cancel-all-between-runs.md)
+- [A region's cancel of an ended event made the center show it as cancelled](late-local-cancel-relabels-event.md)
 - [A region's list of exemptions filled its heap](exemption-list-fills-heap.md)
 - [A region's refusal was not final for its key](regional-refusal-not-final.md)
 - [A regional cancel of a replaced event answered 422, although it took effect](regional-cancel-of-replaced-event.md)
 - [A removed device came back under a retired device secret](reenrolled-device-keeps-old-secret.md)
 - [A removed device is never released, and its late usage is lost](departed-device-forgotten.md)
+- [A removed device's key could not be rotated](removed-device-key-cannot-be-rotated.md)
 - [A removed node's certificate was accepted until it expired](removed-node-keeps-access.md)
+- [A renamed group's curtailment was served after the import's acknowledgement](renamed-group-served-after-acknowledgement.md)
+- [A repeated restore with data loss swaps two devices' readings](repeated-lossy-restore-swaps-readings.md)
 - [A replaced node served its devices for another minute](replaced-node-keeps-serving.md)
 - [A replacement during a partition shed 150% of the target](openadr-replacement-doubles-share.md)
 - [A replacement restarted `open_ended_duration`](openadr-open-ended-bound-restarts.md)
@@ -136,8 +163,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A replayed change of method undid a later one](method-change-replay.md)
 - [A report was posted again while the server was still storing it](openadr-report-posted-twice.md)
 - [A request could give a number for a named value](number-accepted-for-name.md)
+- [A resource of 620,000 homes could not be exported](large-resource-has-no-settlement.md)
+- [A restart forgot which charger models had qualified](model-qualification-forgotten.md)
 - [A restart of an OpenADR server hides its devices, and ends a ramp](vtn-restart-forgets-devices.md)
 - [A restarted center node left an added region out of an event](restarted-center-omits-added-region.md)
+- [A restatement of an event of f5ea7f3c or earlier underpaid](restatement-of-old-event-underpays.md)
 - [A restore books approved payments again](restore-pays-twice.md)
 - [A restore erased the shed of a device that had left and returned](restore-erases-earlier-stay.md)
 - [A restore hid the lost shed of an amended event](lost-period-ignores-amend.md)
@@ -149,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restore of the center reverted the amends of past events](restore-reverts-past-events.md)
 - [A restore of the center took back an amend that a lost cell had applied](restore-reverts-amend-of-lost-cell.md)
 - [A restore of the center with a region restarted an event that the region had cancelled](joint-restore-restarts-cancelled-event.md)
+- [A restored center accepted an amend that it had answered as refused](restored-center-accepts-refused-amend.md)
 - [A restored center changed an acknowledged target](restored-center-changes-target.md)
 - [A restored center left a period in which no region owned a device's readings](period-without-owner-after-restore.md)
 - [A restored center listed an exemption that its region lacked](restored-center-lists-removed-exemption.md)
@@ -159,21 +190,28 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restored or rebuilt region forgot that it had ceded the interval of a move](restored-source-forgets-cession.md)
 - [A restored region lacks acknowledged changes that no rebuild sends again](restore-forgets-what-is-sent-once.md)
 - [A result request waited minutes for a failed region, and then reported success](result-request-hides-failed-region.md)
+- [A resume deleted a former system's TxProfile of 0 A](resume-deletes-former-pause.md)
 - [A reused idempotency key ran another result request, import or correction](reused-key-of-result-requests.md)
 - [A revoked or expired token finishes a request that it had begun](revoked-token-finishes-open-request.md)
 - [A revoked token acts through a node that missed the revocation](revoked-token-on-lagging-node.md)
 - [A rotation after a restore issued a revoked key](rotation-reissues-revoked-key.md)
+- [A sample of the whole charger was acknowledged and kept only in memory](whole-charger-sample-only-in-memory.md)
+- [A scenario showed an incomplete result as an error of 31%](short-event-compared-without-readings.md)
 - [A scheduled event stopped a running event's shed](scheduled-event-stops-running-shed.md)
 - [A second event on one day took its adjustment from the first one's curtailment](adjustment-from-curtailed-intervals.md)
 - [A second restore gives an intact event a lost period](second-restore-marks-intact-event-lost.md)
 - [A second restore of the center dropped undelivered exemptions](second-restore-drops-exemptions.md)
 - [A second upgrade is taken for old disks](second-upgrade-restores-abandoned-history.md)
 - [A sign-in ended after 4 minutes, and outlived its sign-out](sign-on-ends-early-and-outlives-sign-out.md)
+- [A simulator loop that fell behind never caught up](simulator-receive-livelock.md)
 - [A site's only voter could not be replaced](sole-voter-cannot-be-replaced.md)
 - [A slow disk on the leader alone stopped its site](slow-leader-disk.md)
+- [A slow or stopped cell made all of a connector's MQTT devices reconnect](mqtt-devices-reconnect-for-slow-cell.md)
+- [A slow readings log multiplied its own load, and never recovered](readings-overload-outlasts-stall.md)
 - [A small event took a new device every 20 seconds](small-event-cycles-devices.md)
 - [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
+- [A standing OpenADR event got no dispatch](standing-openadr-event-refused.md)
 - [A statement books no correction once the rows of a settled version are lost](settled-rows-lost.md)
 - [A statement counted shed twice after a change to premises meters](statement-omits-last-pages.md)
 - [A statement omitted an event of its period](statement-omits-event.md)
@@ -193,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A viewer learns who is exempt](viewer-learns-who-is-exempt.md)
 - [A viewer's searches delay a cancel](searches-delay-cancel.md)
 - [A voter elected itself while it caught up through a period with one voter](replay-of-sole-voter-period.md)
+- [A voter on a slow link received the same entries again and again](append-repeated-on-slow-link.md)
 - [A wrong clock began the next season for good](unconfirmed-time-starts-season.md)
 - [After a change of home, another home was paid](past-follows-present-registry.md)
 - [After a healed partition, two followers could not elect a leader](no-election-after-healed-partition.md)
@@ -202,7 +241,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
 - [After an upgrade, the feed announced an event to a region that had cancelled it](upgrade-announces-cancelled-region-again.md)
 - [Amends restarted a duration limit, or used it up](amend-restarts-duration-limit.md)
+- [An OpenADR group curtailed an exempt member that had left its connector](former-group-forgotten.md)
 - [An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated](openadr-secret-of-first-release.md)
+- [An accepted loss covers readable chunks and later damage](accepted-loss-covers-whole-file.md)
+- [An accepted loss of old readings fails every later backup](accepted-loss-fails-every-backup.md)
 - [An added region had a ramp share of 1 W a minute](added-region-has-no-ramp-share.md)
 - [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
 - [An amend changed more than it named](amend-changes-more-than-it-names.md)
@@ -211,7 +253,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An amend misread local times](amend-misreads-local-times.md)
 - [An amend skipped the guards of the return, or slowed it](amend-skips-return-guard.md)
 - [An amend that repeated the start needed a confirmation](amend-repeats-start.md)
+- [An amend to another region skipped the confirmation of return limits](moved-event-skips-return-guard.md)
+- [An amend's time after midnight was taken for today](amended-time-after-midnight.md)
 - [An amendment of the present step to zero returned all load at once](openadr-zero-skips-restore-window.md)
+- [An approval raised another step than the one that was shown](approval-changes-another-step.md)
 - [An approver started more than the dialog showed](approver-sees-stale-request.md)
 - [An earlier end that had already passed was not pushed](late-earlier-end-not-pushed.md)
 - [An earlier removal in a region erased a pending medical list](pending-medical-list-erased.md)
@@ -234,6 +279,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An event that ended before the duration limit lost its shed to the rotation](rotation-within-duration-limit.md)
 - [An event was listed as finished while offline devices were curtailed](finished-event-still-curtails.md)
 - [An event was refused over a field that has no effect](openadr-unused-field.md)
+- [An event's later dates had the baseline of its first](later-date-has-first-dates-baseline.md)
 - [An event's own action distorted other previews](own-action-distorts-previews.md)
 - [An event's status omitted the leases of a lost cell](release-count-omits-lost-leases.md)
 - [An exemption is acknowledged while equipment holds a curtailment](exemption-acknowledged-before-equipment-release.md)
@@ -241,6 +287,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
 - [An exemption stays pending while a divided group is assigned](divided-group-keeps-exemption-pending.md)
 - [An exemption waited behind earlier imports and opt-outs](exemption-waits-behind-backlog.md)
+- [An exemption was acknowledged while a group still curtailed its home](exemption-ignores-group-elsewhere.md)
 - [An export to a full disk exited with 0](export-to-full-disk.md)
 - [An extension that a partition delayed past the end was acknowledged and dropped](openadr-lost-extension.md)
 - [An import after a month of events stopped a region for good](saved-records-exhaust-heap.md)
@@ -251,6 +298,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An import reported a conflicting row as counted](import-counts-conflicting-row.md)
 - [An import waited an hour for a node that had stopped](import-hangs-on-silent-node.md)
 - [An imported row of several intervals is split wrongly, or refused, near a move (open)](split-row-near-a-move.md)
+- [An interrupted restore changes what the next one reads](interrupted-restore-changes-its-inputs.md)
 - [An offline device's rest began before its curtailment had ended](rest-counts-from-missed-release.md)
 - [An offline device's shed was paid to nobody after another event took it over](displaced-offline-device-unpaid.md)
 - [An old waiver cancelled another region's charge](stale-waiver-cancels-charge.md)
@@ -260,12 +308,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An opt-out without a counter is ignored](opt-out-without-counter-ignored.md)
 - [An outage of the archive keeps exemptions pending](archive-outage-keeps-exemptions-pending.md)
 - [An outage of the cell, or a reconnect in a ramp, returned all chargers at once](chargers-return-together.md)
+- [An overrun of one interval settled the next long row, with its rebound](overrun-settles-whole-long-row.md)
 - [An unanswered dispatch blocked the next operator of a tab](next-operator-cannot-dispatch.md)
 - [An unchanged import waited for a recovery record](import-waits-for-recovery-record.md)
 - [Another event's ramp prolongs a cancelled curtailment](ramp-prolongs-cancelled-curtailment.md)
 - [Batteries were sent an undocumented power](undocumented-battery-power.md)
 - [Biased totals, and intervals that missed the truth](biased-totals.md)
 - [Comfort limits do not reach an OpenADR vendor's homes](vtn-omits-comfort-limits.md)
+- [Copies of a device's syncs kept every curtailment from it](copied-sync-blocks-commands.md)
 - [Credentials named the destination of a pending move](credentials-name-pending-destination.md)
 - [Credits went to the wrong homes](credits-follow-rows.md)
 - [Dead meters without history nearly doubled the shed](dead-meters-without-history.md)
@@ -276,8 +326,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Devices with an inherited duration limit all ended in one second](inherited-limits-end-at-once.md)
 - [Each poll fetched two tokens](openadr-token-per-poll.md)
 - [Each region of a feeder got its whole limit](feeder-limit-counts-in-each-region.md)
+- [Each region used the whole limit of a shared feeder](feeder-limit-divided-only-at-creation.md)
 - [Entries of 44df8a5a replayed to another state](version-5-changed-in-place.md)
 - [Events that a wrong time finished stayed active, and took a later event's shed](time-reset-leaves-events.md)
+- [Failed seeds of the deterministic simulation](open-seeds.md)
 - [False event states and reasons in the console](console-false-event-states.md)
 - [False statements about exemptions, homes and results](console-false-records.md)
 - [Groups of two vendors with one name count as one](group-name-shared-by-vendors.md)
@@ -292,6 +344,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Large requests filled the log ahead of a cancel](large-requests-delay-cancel.md)
 - [MQTT packets before the CONNACK were dropped when the client closed](early-mqtt-packets-dropped-at-close.md)
 - [Market settlements had their own rules for readings](market-second-baseline.md)
+- [Missing controls widened the interval in proportion to the shed](missing-controls-widen-by-shed.md)
 - [More than 2 GiB of identifiers stopped every center node](identifiers-above-2-gib-stop-every-replica.md)
 - [Moved devices dropped their readings behind a full outbox](full-outbox-drops-readings.md)
 - [No cancel reached a region that only the center's leader could not reach](center-leader-without-route.md)
@@ -310,11 +363,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [One idle charger appended to the readings log without end](dropped-registers-estimated-without-end.md)
 - [One import during a rotation of the device secret blocked a region's exemptions](leader-without-new-device-secret.md)
 - [One large request blocked a region's deliveries](large-request-blocks-delivery.md)
+- [One missing reading multiplied a market settlement by 30](market-group-has-own-ratio.md)
 - [One node with another reading interval stopped every voter](other-interval-stops-every-voter.md)
 - [One paused or corrupt node stopped a region's backup](backup-depends-on-one-node.md)
 - [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
 - [One voter with a low disk stored none of its devices' readings](one-low-disk-refuses-readings.md)
-- [Open seeds of the deterministic simulation](open-seeds.md)
 - [Opt-outs for one event are never freed (open)](event-opt-outs-never-freed.md)
 - [Other spellings of a home dropped its exemption](second-spelling-of-home.md)
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](uploads-without-status.md)
@@ -325,7 +378,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Readings filled all voters' disks, and a shorter retention freed nothing](readings-fill-every-disk.md)
 - [Readings of 5 minutes were dropped or mixed, with exit status 0](short-intervals-dropped.md)
 - [Rebalancing drained a region's share](rebalancing-drains-region.md)
+- [Repetitions kept a node overloaded, and it dropped the requests of devices that awaited a cancel](repetitions-sustain-overload.md)
 - [Replacements took the shed to 135-142% of its target](replacements-overshoot.md)
+- [Replacing the authority disconnected every connector process](authority-rotation-disconnects-connectors.md)
 - [Replaying another principal's idempotency key discloses secrets](replay-by-another-principal.md)
 - [Requests for the API description and metrics delayed a cancel](node-routes-delay-cancel.md)
 - [Rests, start counts and capacities were wrong after a second change](rest-and-start-count-after-changes.md)
@@ -339,6 +394,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Some values in a log entry stopped every replica](boundary-values-stop-replicas.md)
 - [Status counts released groups, and omits renewed devices](vendor-status-misstates-shed.md)
 - [Stray quotes and a surplus separator hid a home of a medical list](stray-quotes-with-surplus-separator.md)
+- [Stray quotes hid a home in a list with spaces](stray-quotes-in-a-padded-list.md)
+- [Telemetry counted curtailed devices as available](available-counts-curtailed-devices.md)
+- [The 95% interval ignored what long rows hold outside the window](long-rows-outside-interval.md)
 - [The CLI reported "nothing changed" after an attempt of unknown outcome](rejection-after-unknown-attempt.md)
 - [The CLI threw against a center of 0.1.0](client-fails-on-earlier-center.md)
 - [The OpenADR report of a lost event reached up to the rebuild](lost-event-stretches-openadr-report.md)
@@ -355,8 +413,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The center's audit log lacked the reason of a region's action](audit-lacks-regional-reason.md)
 - [The console acknowledged a medical list in green, and did not name most lines that protect nobody](medical-list-green-with-unprotected-lines.md)
 - [The console dispatched other regions and times than it confirmed](console-dispatch-differs-from-confirmation.md)
+- [The console kept old notices, hid earnings, and gave a home's shed to each device](console-stale-records.md)
 - [The console lost track of an unanswered dispatch](console-loses-unanswered-request.md)
 - [The console showed the peak, and amended another step](console-amends-another-step.md)
+- [The console's errors were out of view, or named nothing that the user could do](console-errors-out-of-view.md)
+- [The console's reviews and pages misdescribed events](console-reviews-differ-from-events.md)
 - [The console's total margin understated a bias that the regions share](summed-margin-hides-shared-bias.md)
 - [The deletion of an often replaced OpenADR event stopped every center node](openadr-delete-exhausts-heap.md)
 - [The device protocol did not say that a postponement stops a running curtailment](protocol-omits-postponement.md)
@@ -364,6 +425,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The example device misplaced energy after a sleep](example-device-sleep.md)
 - [The example device never uploads a long backlog](example-device-backlog-loop.md)
 - [The feed announced a cancel that had not arrived](feed-announces-pending-changes.md)
+- [The feed announced a start without a shed, a late end, and homes that were enrolled later](feed-announces-wrong-changes.md)
 - [The first upgraded voter stopped the other nodes of a site of 44df8a5a](single-upgraded-voter-stops-44df8a5a.md)
 - [The guard on the target ignored the previewed capacity](guard-ignores-previewed-capacity.md)
 - [The interval of a move was unpaid if its reading reached the former region, or after two moves](ceded-reading-stays-at-source.md)
@@ -372,9 +434,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The manual's `openssl` check rejected manifests after a rotation of the results key](openssl-check-after-key-rotation.md)
 - [The measured shed was stale before a begin](stale-shed-before-a-begin.md)
 - [The only copy of old readings is lost](old-readings-lose-their-only-copy.md)
+- [The performance factor lost a long row's shed in a pause](market-factor-loses-shed-in-pause.md)
 - [The plan and its limits covered one occurrence](plan-covers-one-occurrence.md)
 - [The procedure for a damaged record fails for a control log](damaged-record-procedure-fails.md)
 - [The proof of a moved device showed only one of its rows](proof-of-moved-device.md)
+- [The ramp-out of an event that another follows was too small](ramp-out-before-next-event.md)
 - [The recovery from disk copies credited shed twice](disk-copy-credits-twice.md)
 - [The replacements of one event took quadratic memory](openadr-replaced-ids-quadratic.md)
 - [The replay of a refused home exemption got 422 at a region](refused-home-exemption-replay.md)
@@ -386,6 +450,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The status of the archive fails on a bundle, and trusts the writer's clock](archive-status-misreports.md)
 - [The suffix `utc` was read as local time](lowercase-utc.md)
 - [The upgrade from 0.1.0 made a cell's replicas diverge](upgrade-diverges-replicas.md)
+- [The upgrade from f5ea7f3c began to curtail unmetered devices](upgrade-curtails-unmetered-devices.md)
 - [Three meter formats were misread](meter-formats-misread.md)
 - [Through an MQTT connector, a sync without a majority got no answer](relayed-sync-gets-no-answer.md)
 - [Tomorrow's preview omitted the devices that rest today](day-ahead-preview.md)
@@ -396,6 +461,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Uncommitted entries under an installed snapshot were replicated as committed](uncommitted-entries-under-snapshot.md)
 - [Vanished clients and clients without a token lock others out](vanished-clients-hold-permits.md)
 - [What a device shed after it was moved offline was paid to nobody](moved-offline-device-unpaid.md)
+- [What an offline device shed after a cancel was not paid](overrun-unpaid.md)
 - [`--device-file` ignored the file's homes](device-file-ignores-homes.md)
 - [`accept-data-loss` as root left a file that the node could not delete](offline-action-owned-by-root.md)
 - [`backup restore` takes any archive for newer, and any empty directory for a lost one](backup-restore-prefers-older-archive.md)
