@@ -4,7 +4,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 
 /**
  * The load of one simulator process from the start of the timeline to its end. Scheduling lag is the time from a
- * timer's deadline, or a delayed datagram's due time, to its processing.
+ * timer's deadline, or a delayed datagram's due time, to its processing. A pass that leaves input unread adds one
+ * sample: the time since the sockets were last empty.
  *
  * @param cpuSeconds of the whole process, with garbage collection and history compression
  * @param socketDropCount datagrams that a full send buffer refused

@@ -159,10 +159,11 @@ public final class ReportText {
                         toNumber(node.finalResidentBytes()) / 1e9));
         for (SimulatorRecord simulator : report.simulators()) {
             addLine(
-                    "simulator: %.1f cores, lag p50 %.0f ms, p99 %.0f ms, %d comfort violations, %d comfort crossings",
+                    "simulator: %.1f cores, lag p50 %.0f ms, p99 %.0f ms, max %.0f ms, %d comfort violations, %d comfort crossings",
                     simulator.cpuSeconds() / simulator.elapsedSeconds(),
                     simulator.lagP50Millis(),
                     simulator.lagP99Millis(),
+                    simulator.lagMaxMillis(),
                     simulator.comfortViolationCount(),
                     simulator.comfortCrossingCount());
         }

@@ -179,7 +179,7 @@ public final class EventLoop {
         return (getNowMillis() + 1 - oldestTick) * 1000;
     }
 
-    /** Returns the lag of every task and timer since the previous call. */
+    /** Returns the lag of every task and timer, and of every pass that left input unread, since the previous call. */
     public Histogram takeLagMicros() {
         Histogram copy = lagMicros.copy();
         lagMicros.reset();
@@ -218,6 +218,9 @@ public final class EventLoop {
         }
         worker.flushOutput();
         updateTime();
+        if (hasMoreInput) {
+            lagMicros.recordValue(nowMicros - inputDrainedMicros);
+        }
         boolean isBusy = hasMoreInput || nextTaskTick <= dueTick;
         if (!isBusy || nowMicros - timersRunMicros >= MAX_TIMER_PAUSE_MICROS) {
             runTimers();

@@ -26,6 +26,16 @@ class EventLoopTest implements EventLoop.Worker {
         assertThat(waitingTaskCount.join()).isLessThan(1500);
     }
 
+    /** Input is unread from the start, and the tasks that run take at least 1 ms each. */
+    @Test
+    void reportsTheLagOfUnreadInput() {
+        loop.startThread("event-loop-test");
+
+        assertThat(waitingTaskCount).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(loop.stopThread()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(loop.takeLagMicros().getMaxValue()).isGreaterThanOrEqualTo(10L * INPUT_MICROS * MEASURED_TASK_COUNT);
+    }
+
     @Override
     public boolean pollInput() {
         if (waitingTaskCount.isDone()) {
