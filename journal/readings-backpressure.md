@@ -6,8 +6,8 @@ Installed firmware does not change, so the servers had to end that by themselves
 **Invariants.**
 
 1. A node submits no reading that it has in flight, or that it saw committed last for that device.
-2. A node holds about as many bytes as the log commits in 3 s, and defers further uploads at once.
-3. While the log is slow, no reply makes a device send anything before its next keepalive, except one upload of released firmware.
+2. A node holds about as many bytes as the log commits in 3 s, or in three times its least recent latency, and defers further uploads at once.
+3. While the log is slow, no reply makes a device send anything before its next keepalive, except one upload of released firmware. A backlog chunk that is in flight is repeated until its commit ends.
 
 A non-voter already [sent each entry once](large-region.md#tracing-it). Commands never waited for readings: they have their own log, and no sync reply waits for a commit.
 
@@ -16,7 +16,7 @@ A non-voter already [sent each entry once](large-region.md#tracing-it). Commands
 | Option | Verdict |
 |---|---|
 | Fingerprints for uploads as for syncs, and a map of the submissions in flight | Chosen. A repetition is acknowledged from the fingerprint, or shares the original's commit |
-| Answer every upload within 2 s, with a deferral if need be | Not built. A client that uploads once would lose an acknowledgement that is merely late. Only a repetition is deferred, and only while the log is slow |
+| Answer every upload within 2 s, with a deferral if need be | Not built. A client that uploads once would lose an acknowledgement that is merely late. Only a repetition of current readings is deferred, and only while the log is slow |
 | A queue of 1 s at the measured drain rate | Not built. An idle node measures its tiny entries, and would refuse the burst at an interval's end |
 | **A limit that halves with each commit over 3 s, and doubles with each timely one** | Chosen. It starts at the former 32 MiB, so a healthy log refuses nothing |
 | Voters refuse entries when their queue is long | Not built. Every sender now limits itself by the latency that this queue causes |
@@ -42,6 +42,7 @@ Before, no device got another acknowledgement after a stall of 90 s or more. A b
 
 - With a least limit of 4 KiB, each node sent that much again after every timeout. The stall of 900 s left 1.7 copies per reading, and the rate was 1.5 times idle after a minute. A timeout now leaves one batch at a time.
 - Backlog credit first followed the smaller limit of both queues. When every device has a backlog, no current reading raises that queue's limit, and the drain took 110 s instead of 60.
+- Every commit over 3 s counted as congestion, so [a slow fsync throttled readings](bugs/slow-fsync-throttles-readings.md). That entry has the present threshold.
 
 ## Cost
 

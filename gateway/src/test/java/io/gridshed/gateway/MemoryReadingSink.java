@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class MemoryReadingSink implements ReadingSink {
     volatile boolean isFailing;
     volatile boolean isQueueFull;
+    volatile boolean isLogSlow;
     volatile long retentionStartMillis;
     volatile long maxEndMillis = Long.MAX_VALUE;
     volatile long backlogCreditBytes = 1 << 20;
@@ -64,6 +65,11 @@ final class MemoryReadingSink implements ReadingSink {
     @Override
     public boolean isQueueFull(Priority priority) {
         return isQueueFull;
+    }
+
+    @Override
+    public boolean isLogSlow() {
+        return isLogSlow;
     }
 
     @Override

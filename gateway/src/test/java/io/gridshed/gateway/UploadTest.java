@@ -111,6 +111,21 @@ class UploadTest {
     }
 
     @Test
+    void acknowledgesARepeatedBacklogChunkWhenASlowLogCommitsIt() {
+        bufferReadings(576);
+        cell.readings.isLogSlow = true;
+        cell.readings.commitGate = new CompletableFuture<>();
+        cell.runFor(4000);
+        assertThat(cell.readings.submittedChunkCount).hasValue(DEVICE_COUNT);
+
+        cell.readings.backlogCreditBytes = 0;
+        cell.readings.commitGate.complete(null);
+        cell.runFor(2000);
+
+        assertThat(cell.devices).allMatch(device -> device.getBufferedReadingCount() == 0);
+    }
+
+    @Test
     void admitsDevicesInProportionToCredit() {
         bufferReadings(576);
         cell.readings.backlogCreditBytes = 100;

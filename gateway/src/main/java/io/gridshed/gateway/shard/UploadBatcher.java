@@ -125,8 +125,9 @@ final class UploadBatcher {
             ChunkView accepted = truncateChunk(deviceIndex, uploaded);
             long fingerprint = fingerprints.computeFingerprint(accepted, accepted.getReadingCount());
             addChunk(deviceIndex, keyGeneration, accepted, fingerprint, responder, nowMillis);
-        } else if (sink.isLogSlow()) {
-            // Without an answer, the device would keep repeating the upload.
+        } else if (priority == ReadingSink.Priority.CURRENT && sink.isLogSlow()) {
+            // Without an answer, the device would keep repeating a sync and the upload.
+            // A deferred backlog chunk would lose its credit and the original's acknowledgement.
             deferChunk(uploaded, responder, nowMillis);
         } else {
             if (original.repetitionResponder != null) {

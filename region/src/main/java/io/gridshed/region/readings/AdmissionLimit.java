@@ -1,7 +1,10 @@
 package io.gridshed.region.readings;
 
+import com.google.common.collect.EvictingQueue;
+import io.gridshed.replication.LogOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Queue;
 
 /**
@@ -9,8 +12,15 @@ import java.util.Queue;
  * out. The log would replicate a late entry all the same, but no device would be acknowledged. Not thread-safe.
  */
 final class AdmissionLimit {
-    /** A commit that takes longer is overdue. It outlasts an election, and equals a device's timeout. */
-    private static final long MAX_COMMIT_NANOS = Duration.ofSeconds(3).toNanos();
+    /** No faster commit is overdue. It outlasts an election, and equals a device's timeout. */
+    private static final long MIN_OVERDUE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A standing queue raises the least latency too, so a commit near its timeout is overdue in any case. */
+    private static final long MAX_OVERDUE_NANOS =
+            LogOptions.Tuning.BULK.appendTimeout().toNanos() * 3 / 4;
+
+    /** With fewer, the latency of a queue that is still growing passes for that of the disk. */
+    private static final int LATENCY_SAMPLE_COUNT = 8;
 
     private static final long MIN_LIMIT_BYTES = 4 << 10;
 
@@ -19,6 +29,8 @@ final class AdmissionLimit {
 
     private final long capacityBytes;
     private final Queue<Long> appendStartNanos = new ArrayDeque<>();
+    private final Queue<Long> recentLatencyNanos = EvictingQueue.create(LATENCY_SAMPLE_COUNT);
+    private long overdueNanos = MIN_OVERDUE_NANOS;
     private long limitBytes;
 
     AdmissionLimit(long capacityBytes) {
@@ -36,8 +48,7 @@ final class AdmissionLimit {
 
     boolean isReached(long pendingBytes, long nowNanos) {
         Long oldestStartNanos = appendStartNanos.peek();
-        return pendingBytes >= limitBytes
-                || (oldestStartNanos != null && nowNanos - oldestStartNanos > MAX_COMMIT_NANOS);
+        return pendingBytes >= limitBytes || (oldestStartNanos != null && nowNanos - oldestStartNanos > overdueNanos);
     }
 
     void recordStart(long nowNanos) {
@@ -47,12 +58,20 @@ final class AdmissionLimit {
     /** @param pendingBytes includes those of this append */
     void recordEnd(long startNanos, boolean isCommitted, long pendingBytes, long nowNanos) {
         appendStartNanos.remove(startNanos);
-        if (nowNanos - startNanos > MAX_COMMIT_NANOS) {
+        if (nowNanos - startNanos > overdueNanos) {
             limitBytes =
                     isCommitted ? Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, pendingBytes) / 2) : PROBE_LIMIT_BYTES;
         } else if (isCommitted) {
             limitBytes = Math.clamp(2 * limitBytes, MIN_LIMIT_BYTES, capacityBytes);
         }
+        // After a failure, the recent latencies may be those of a standing queue, so they excuse no delay.
+        recordLatency(isCommitted ? nowNanos - startNanos : 0);
+    }
+
+    /** Fewer bytes do not shorten a slow fsync. An entry may also wait for the one in progress, at the leader and at a follower. */
+    private void recordLatency(long latencyNanos) {
+        recentLatencyNanos.add(latencyNanos);
+        overdueNanos = Math.clamp(3 * Collections.min(recentLatencyNanos), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
     }
 
     /** Call it once per second in which the queue is empty, so that an old delay does not limit the next burst. */

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.DoubleSupplier;
 
 /** A readings log that commits a fixed number of bytes per second, behind each node's production sink. */
 final class LimitedReadingsLog {
@@ -30,6 +31,9 @@ final class LimitedReadingsLog {
 
     /** The uncompressed bytes of chunks that it commits per second. 0 stalls it. */
     double bytesPerSecond;
+
+    /** The time that each entry takes whatever its size, as with a slow fsync. */
+    DoubleSupplier latencySeconds = () -> 0;
 
     long appendedBytes;
     long appendedReadingCount;
@@ -84,10 +88,8 @@ final class LimitedReadingsLog {
                 ByteBuffer.wrap(entry.chunks()),
                 (_, bytes, offset, length) -> appendedReadingCount +=
                         ReadingChunk.parseChunk(bytes, offset, length).getReadingCount());
-        node.sendToPeer(
-                voter,
-                encoding.length,
-                () -> voter.sendToPeer(leader, encoding.length, () -> uncommittedEntries.add(entry)));
+        Runnable enqueue = () -> cell.scheduleAction(latencySeconds.getAsDouble(), () -> uncommittedEntries.add(entry));
+        node.sendToPeer(voter, encoding.length, () -> voter.sendToPeer(leader, encoding.length, enqueue));
         cell.events.scheduleTask(
                 LogOptions.Tuning.BULK.appendTimeout().toSeconds() * EventQueue.SECOND,
                 () -> commit.completeExceptionally(new TimeoutException()));

@@ -6,6 +6,7 @@ import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.session.FromNode;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,41 @@ class ReadingsStallTest implements ModelHooks {
         // The first whole interval ends after two, and the newest two readings may await their sync or its reply.
         long completedIntervalCount = cell.getNowMillis() / 1000 / INTERVAL_SECONDS;
         assertThat(acknowledgedCount).isGreaterThan(DEVICE_COUNT * (completedIntervalCount - 3));
+    }
+
+    /** The log has spare bandwidth. Its latency rises from 0 once the nodes have measured it. */
+    @ParameterizedTest
+    @CsvSource({"4, 4", "4, 8"})
+    void drainsBacklogsWhileLatencyIsIndependentOfLoad(double minLatencySeconds, double maxLatencySeconds) {
+        log.bytesPerSecond = 100e6;
+        var cell = new ModelCell(
+                CapacityParameters.parseOverrides(Map.of("device_count", 1500, "scale", 1, "node_count", 6)),
+                CapacityExperiment.createHomeNetwork(),
+                300,
+                new ModelHooks() {
+                    @Override
+                    public ReadingSink createSink(ModelCell cell, ModelNode node, ReadingSink defaultSink) {
+                        return log.createSink(cell, node);
+                    }
+                });
+        cell.runFor(60);
+        cell.homes.forEach(home -> home.disconnectLink(/* addsBacklog= */ true));
+        cell.homes.subList(0, 100).forEach(ModelHome::reconnectLink);
+        cell.runFor(20);
+
+        log.latencySeconds =
+                () -> minLatencySeconds + (maxLatencySeconds - minLatencySeconds) * cell.random.nextDouble();
+        List<ModelHome> homes = cell.homes.subList(100, cell.homes.size());
+        for (int index = 0; index < homes.size(); index++) {
+            cell.scheduleAction(30.0 * index / homes.size(), homes.get(index)::reconnectLink);
+        }
+        cell.runFor(120);
+
+        assertThat(homes.stream()
+                        .filter(home -> home.drainedMillis == ModelHome.NEVER)
+                        .count())
+                .isZero();
+        assertThat((double) log.appendedReadingCount).isLessThan(1.2 * log.getCommittedReadingCount());
     }
 
     @Override
