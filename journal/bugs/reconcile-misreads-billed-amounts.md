@@ -15,5 +15,5 @@ A run that ends before that time is refused, since the next would pay the kept a
 
 **Test.** `ReconciliationPropertyTest` compares 2,000 histories with a model that knows each event's fate.
 
-**What remains.** An export has one sum per home, so two histories with other debts can give the same files. `keep` then pays less than the invariant says, and never less than the ledger:
-if a season started during the lost runs, or if a correction or a result came after them. A kept season credit is paid again with the home's next event of that season. Preventing that needs the lost runs' lines in the ledger, which billing does not have.
+**What remains.** An export has one sum per home, so two histories with other debts can give the same files. `keep` never pays less than the ledger. It pays less than the invariant says
+if a season started during the lost runs, or if a result came after them. [A correction after them](reconcile-drops-unbilled-corrections.md) can err in either direction. A kept season credit is paid again with the home's next event of that season. Preventing that needs the lost runs' lines in the ledger, which billing does not have.

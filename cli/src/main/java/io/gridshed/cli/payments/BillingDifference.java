@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -31,23 +32,38 @@ final class BillingDifference {
 
     private record Payee(String accountId, String homeId, String program) {}
 
-    /**
-     * @param unbilledCents what the run books for {@link UnbilledSubjects}
-     * @param coveredCents what it books for the other events and seasons
-     * @param firstBookingCents the part of {@code coveredCents} that adjusts no earlier line
-     */
-    private record Amounts(long unbilledCents, long coveredCents, long firstBookingCents, long billedCents) {
-        Amounts addAmounts(Amounts other) {
-            return new Amounts(
-                    unbilledCents + other.unbilledCents,
-                    coveredCents + other.coveredCents,
-                    firstBookingCents + other.firstBookingCents,
-                    billedCents + other.billedCents);
-        }
+    /** The sums of one payee. */
+    private static final class Amounts {
+        /** What the run books for {@link UnbilledSubjects}. */
+        long unbilledCents;
+
+        /** What it books for the other events and seasons. */
+        long coveredCents;
+
+        /** The part of {@code coveredCents} that adjusts no earlier line. */
+        long firstBookingCents;
+
+        /** The part of {@code coveredCents} that lowers earlier lines, which is at most 0. */
+        long negativeAdjustmentCents;
+
+        long billedCents;
+        boolean hasBilledRow;
 
         /** Returns the part of the billed amount that the run does not explain, such as the pay for a lost event. Either may be negative. */
         long computeOverpaymentCents() {
-            return Math.max(0, billedCents - coveredCents);
+            return hasBilledRow ? Math.max(0, billedCents - coveredCents) : 0;
+        }
+
+        long computePaymentCents(boolean keepsOverpayments) {
+            return unbilledCents + coveredCents - billedCents + (keepsOverpayments ? computeOverpaymentCents() : 0);
+        }
+
+        /** Returns the bounds of the payment that keeps overpayments, over all subsets of the adjustments that the lost runs can have billed. */
+        Range<Long> computePaymentRange() {
+            long positiveAdjustmentCents = coveredCents - firstBookingCents - negativeAdjustmentCents;
+            return Range.closed(
+                    unbilledCents + Math.max(negativeAdjustmentCents, coveredCents - billedCents),
+                    unbilledCents + Math.max(positiveAdjustmentCents, coveredCents - billedCents));
         }
     }
 
@@ -87,10 +103,9 @@ final class BillingDifference {
                     BitSet rowIndexes = rowIndexesByRun.computeIfAbsent(lostNumber, _ -> new BitSet());
                     if (!rowIndexes.get(rowIndex)) {
                         rowIndexes.set(rowIndex);
-                        amountsByPayee.merge(
-                                columns.readPayee(),
-                                new Amounts(0, 0, 0, columns.amount.getLong()),
-                                Amounts::addAmounts);
+                        Amounts amounts = amountsByPayee.computeIfAbsent(columns.readPayee(), _ -> new Amounts());
+                        amounts.billedCents += columns.amount.getLong();
+                        amounts.hasBilledRow = true;
                     }
                 }
             }
@@ -107,12 +122,19 @@ final class BillingDifference {
             while (reader.nextRow()) {
                 Payee payee = columns.readPayee();
                 long cents = columns.amount.getLong();
-                amountsByPayee.merge(
-                        payee,
-                        unbilled.containsSubject(eventId.getOptionalText(), season.getOptionalText(), payee.program)
-                                ? new Amounts(cents, 0, 0, 0)
-                                : new Amounts(0, cents, cents == energy.getLong() + credit.getLong() ? cents : 0, 0),
-                        Amounts::addAmounts);
+                boolean isAdjustment = cents != energy.getLong() + credit.getLong();
+                Amounts amounts = amountsByPayee.computeIfAbsent(payee, _ -> new Amounts());
+                if (unbilled.containsSubject(
+                        eventId.getOptionalText(), season.getOptionalText(), payee.program, isAdjustment)) {
+                    amounts.unbilledCents += cents;
+                } else {
+                    amounts.coveredCents += cents;
+                    if (isAdjustment) {
+                        amounts.negativeAdjustmentCents += Math.min(0, cents);
+                    } else {
+                        amounts.firstBookingCents += cents;
+                    }
+                }
             }
         }
     }
@@ -132,6 +154,28 @@ final class BillingDifference {
                         && amounts.billedCents > amounts.coveredCents - amounts.firstBookingCents);
     }
 
+    /**
+     * Returns a line for each payee whose payment, with overpayments kept, depends on which adjustments the lost runs billed. That
+     * includes a payee without a billed row, since an export omits one whose lines sum to 0.
+     */
+    List<String> describeAmbiguousPayees() {
+        List<String> descriptions = new ArrayList<>();
+        amountsByPayee.forEach((payee, amounts) -> {
+            Range<Long> range = amounts.computePaymentRange();
+            if (range.lowerEndpoint() < range.upperEndpoint()) {
+                descriptions.add("account_id=%s home_id=%s program=%s amount_cents=%d min_cents=%d max_cents=%d"
+                        .formatted(
+                                payee.accountId,
+                                payee.homeId,
+                                payee.program,
+                                amounts.computePaymentCents(/* keepsOverpayments= */ true),
+                                range.lowerEndpoint(),
+                                range.upperEndpoint()));
+            }
+        });
+        return descriptions;
+    }
+
     long sumOverpaymentCents() {
         return amountsByPayee.values().stream()
                 .mapToLong(Amounts::computeOverpaymentCents)
@@ -143,11 +187,7 @@ final class BillingDifference {
         long rowCount = 0;
         try (var csv = new CsvWriter(output, BILLING_COLUMNS)) {
             for (var entry : amountsByPayee.entrySet()) {
-                Amounts amounts = entry.getValue();
-                long cents = amounts.unbilledCents
-                        + amounts.coveredCents
-                        - amounts.billedCents
-                        + (keepsOverpayments ? amounts.computeOverpaymentCents() : 0);
+                long cents = entry.getValue().computePaymentCents(keepsOverpayments);
                 if (cents != 0) {
                     Payee payee = entry.getKey();
                     csv.addText("R" + runNumber + "-" + ++rowCount)

@@ -54,7 +54,7 @@ final class ReconcileCommand extends OperatorCommand {
             names = "--billed-to",
             paramLabel = "TIME",
             description =
-                    "The --to of the last lost run, or else the time of its start. Later events explain no billed amount.")
+                    "The latest --to of any lost run; a run without --to ends at the time of its start. Later events explain no billed amount.")
     private @Nullable String billedTo;
 
     @Override
@@ -116,8 +116,9 @@ final class ReconcileCommand extends OperatorCommand {
                         .formatted(runNumber, run.to(), billedEnd));
         Checks.checkInput(
                 statedEnd != null || !difference.dependsOnBilledPeriod(),
-                "The exports do not show which events of run=%d the lost runs=%s paid. Pass --billed-to with the --to of the last of them, or else the time of its start."
+                "The exports do not show which events of run=%d the lost runs=%s paid. Pass --billed-to with the latest --to of any of them; a run without --to ends at the time of its start."
                         .formatted(runNumber, lostRuns));
+        printAmbiguousPayees(difference.describeAmbiguousPayees());
         Checks.checkInput(
                 overpayments != null || difference.sumOverpaymentCents() == 0,
                 "The lost runs=%s paid %s more than run=%d books for the events before %s. It has omission_count=%d. Repeat the lost imports, rates and corrections, and start another run. If only lost events remain, pass --overpayments keep, or else reclaim."
@@ -127,6 +128,15 @@ final class ReconcileCommand extends OperatorCommand {
                                 runNumber,
                                 billedEnd,
                                 run.omissionCount()));
+    }
+
+    private void printAmbiguousPayees(List<String> descriptions) {
+        if (!descriptions.isEmpty()) {
+            descriptions.forEach(getErr()::println);
+            getErr().println(
+                            "Warning: the exports do not show whether the lost runs billed the corrections of these payees (payee_count=%d). Unless overpayments are reclaimed, billing gets amount_cents, and between min_cents and max_cents is due. Check them, and settle any difference in billing."
+                                    .formatted(descriptions.size()));
+        }
     }
 
     /** A restore adds an empty run, which is the ledger's first one with a number above {@code lastLostNumber}. */

@@ -15,10 +15,16 @@ import java.util.Map;
  * @param startsByEventId of all events
  */
 record UnbilledSubjects(Instant billedTo, Map<String, Instant> startsByEventId, List<ProgramRate> rates) {
-    /** Tests the subject of a ledger line, of whose {@code eventId} and {@code season} one is empty. */
-    boolean containsSubject(String eventId, String season, String program) {
+    /**
+     * Tests the subject of a ledger line, of whose {@code eventId} and {@code season} one is empty.
+     *
+     * @param isAdjustment whether the line adjusts an earlier booking, whose season the present rates may no longer name
+     */
+    boolean containsSubject(String eventId, String season, String program, boolean isAdjustment) {
         return eventId.isEmpty()
-                ? rates.stream().noneMatch(rate -> rate.program().equals(program) && creditsSeason(rate, season))
+                ? !isAdjustment
+                        && rates.stream()
+                                .noneMatch(rate -> rate.program().equals(program) && creditsSeason(rate, season))
                 : !requireNonNull(startsByEventId.get(eventId), eventId).isBefore(billedTo);
     }
 

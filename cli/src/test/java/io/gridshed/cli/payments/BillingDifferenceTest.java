@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BillingDifferenceTest {
     private static final String HEADER = "payment_id,run,account_id,home_id,program,amount_cents\n";
@@ -42,7 +43,7 @@ class BillingDifferenceTest {
                 A1,paid,summer,100,before-restore,,100,0
                 A1,paid,summer,200,,2026,0,200
                 ,partly,summer,250,before-restore,,250,0
-                A5,adjusted,summer,-5,after-restore,,10,0
+                A5,adjusted,summer,-5,before-restore,,10,0
                 '=1,'=home,summer,9,before-restore,,9,0
                 """.getBytes(UTF_8)), UNBILLED);
 
@@ -72,6 +73,52 @@ class BillingDifferenceTest {
     }
 
     @Test
+    void comparesTheReversalOfARenamedSeasonWithTheBilledAmount() throws IOException {
+        readExport("R2-1,2,A1,H1,summer,500\n");
+        readRunLines("A1,H1,summer,-2500,,former-name,0,0\nA1,H1,summer,2500,,2026,0,2500\n");
+
+        assertThat(difference.sumOverpaymentCents()).isEqualTo(500);
+        assertThat(writeBilling(true)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An export has one sum per payee, so a lost event of 800 equals one of 1100 with a billed correction",
+            withExceptions = AssertionError.class)
+    void deductsAnUnbilledCorrectionFromAPayeeWithALostEvent() throws IOException {
+        readExport("R2-1,2,A1,H1,summer,800\n");
+        readRunLines("A1,H1,summer,-300,before-restore,,0,500\n");
+
+        assertThat(writeBilling(true)).containsExactly("R900-1,900,A1,H1,summer,-300");
+    }
+
+    @Test
+    void listsEachPayeeWhoseAmountDependsOnWhetherACorrectionWasBilled() throws IOException {
+        readExport("""
+                R2-1,2,A1,lowered,summer,800
+                R2-2,2,A2,raised,summer,800
+                R2-3,2,A3,uncorrected,summer,800
+                R2-4,2,A4,explained,summer,-300
+                """);
+        readRunLines("""
+                A1,lowered,summer,-300,before-restore,,0,500
+                A1,lowered,summer,700,after-restore,,0,700
+                A2,raised,summer,300,before-restore,,0,500
+                A3,uncorrected,summer,500,before-restore,,0,500
+                A4,explained,summer,-300,before-restore,,0,500
+                A5,lowered-without-row,summer,-300,before-restore,,0,500
+                A6,raised-without-row,summer,300,before-restore,,0,500
+                """);
+
+        assertThat(difference.describeAmbiguousPayees())
+                .containsExactly(
+                        "account_id=A1 home_id=lowered program=summer amount_cents=700 min_cents=400 max_cents=700",
+                        "account_id=A5 home_id=lowered-without-row program=summer amount_cents=-300 min_cents=-300 max_cents=0",
+                        "account_id=A2 home_id=raised program=summer amount_cents=0 min_cents=0 max_cents=300");
+    }
+
+    @Test
     void refusesAnIncompleteExport() throws IOException {
         readExport("R2-1,2,A1,H1,summer,300\nR2-3,2,A3,H3,summer,50\n");
 
@@ -80,6 +127,11 @@ class BillingDifferenceTest {
 
     private void readExport(String rows) throws IOException {
         difference.readBillingExport(Files.writeString(directory.resolve("billing.csv"), HEADER + rows));
+    }
+
+    private void readRunLines(String rows) throws IOException {
+        String header = "account_id,home_id,program,amount_cents,event_id,season,energy_cents,credit_cents\n";
+        difference.readRunLines(new ByteArrayInputStream((header + rows).getBytes(UTF_8)), UNBILLED);
     }
 
     private List<String> writeBilling(boolean keepsOverpayments) throws IOException {
