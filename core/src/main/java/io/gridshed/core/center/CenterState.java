@@ -265,7 +265,7 @@ public final class CenterState {
     private void convertVersion5() {
         ledger.convertVersion5();
         resources.convertVersion5();
-        enrollment.convertVersion5(getRestrictions()::filterRestrictedDevices);
+        enrollment.convertVersion5(getRestrictions()::filterExemptDevices);
         formerRegions.shareVendorGroups("", RoaringBitmap.bitmapOfRange(0, directory.getDeviceCount()));
     }
 

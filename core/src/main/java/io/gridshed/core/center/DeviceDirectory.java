@@ -338,6 +338,10 @@ public final class DeviceDirectory {
         return knownDevices;
     }
 
+    RoaringBitmap markAmbiguousGroups() {
+        return table.markAmbiguousGroups();
+    }
+
     /** Never lowers the key generation, so that an import checked before a rotation does not undo it. */
     void updateAttributes(int index, DeviceRecord device) {
         table.setRecord(index, device);

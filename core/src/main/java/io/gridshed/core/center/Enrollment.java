@@ -110,33 +110,35 @@ final class Enrollment {
     }
 
     /**
-     * Version 5 has no former groups, but let a restricted device exclude every connector's group of its name. Such a device may have
-     * left any of them, so they become its former groups.
+     * Version 5 has no former groups, so a device may have left any connector's group of its group's name. Each such device gets
+     * {@code has_ambiguous_group}. An exempt one also gets those groups as former groups, which protect it in every region.
      *
-     * @param filterRestricted returns those of its argument's devices that a restriction covers
+     * @param filterExempt returns those of its argument's devices that an exemption covers
      */
-    void convertVersion5(UnaryOperator<RoaringBitmap> filterRestricted) {
-        var groups =
-                directory.getVendorGroups().groupRecipients(RoaringBitmap.bitmapOfRange(0, directory.getDeviceCount()));
+    void convertVersion5(UnaryOperator<RoaringBitmap> filterExempt) {
+        RoaringBitmap ambiguous = directory.markAmbiguousGroups();
+        var groups = directory.getVendorGroups().groupRecipients(ambiguous);
         ListMultimap<String, VendorGroup> groupsByName = Multimaps.index(groups.keySet(), VendorGroup::getName);
-        Map<String, RoaringBitmap> changedByRegion = new TreeMap<>();
         groups.forEach((group, members) -> {
             List<VendorGroup> others = groupsByName.get(group.getName()).stream()
                     .filter(other -> !other.equals(group))
                     .toList();
-            for (int index : others.isEmpty() ? new RoaringBitmap() : filterRestricted.apply(members)) {
+            for (int index : filterExempt.apply(members)) {
                 directory.updateAttributes(
                         index,
                         directory.getRecord(index).toBuilder()
                                 .addAllFormerGroups(others)
                                 .build());
-                if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
-                    changedByRegion
-                            .computeIfAbsent(directory.getRegion(index), _ -> new RoaringBitmap())
-                            .add(index);
-                }
             }
         });
+        Map<String, RoaringBitmap> changedByRegion = new TreeMap<>();
+        for (int index : ambiguous) {
+            if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
+                changedByRegion
+                        .computeIfAbsent(directory.getRegion(index), _ -> new RoaringBitmap())
+                        .add(index);
+            }
+        }
         changedByRegion.forEach((region, devices) -> outbox.addEnrollment(region, "", devices));
     }
 

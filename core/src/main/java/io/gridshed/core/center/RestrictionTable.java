@@ -12,12 +12,14 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -75,13 +77,19 @@ public final class RestrictionTable {
 
     /** Returns a new bitmap of those {@code devices} that a restriction for all events covers. */
     public RoaringBitmap filterRestrictedDevices(RoaringBitmap devices) {
+        return filterCoveredDevices(
+                devices, restriction -> restriction.getEventId().isEmpty());
+    }
+
+    RoaringBitmap filterExemptDevices(RoaringBitmap devices) {
+        return filterCoveredDevices(
+                devices, restriction -> restriction.getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION);
+    }
+
+    private RoaringBitmap filterCoveredDevices(RoaringBitmap devices, Predicate<Restriction> isIncluded) {
         var restricted = new RoaringBitmap();
         coverage.findRestrictionIds(devices).forEach((index, restrictionId) -> {
-            if (findRestriction(restrictionId)
-                    .orElseThrow()
-                    .getRestriction()
-                    .getEventId()
-                    .isEmpty()) {
+            if (isIncluded.test(findRestriction(restrictionId).orElseThrow().getRestriction())) {
                 restricted.add(index);
             }
         });

@@ -51,5 +51,7 @@ public enum DeviceField {
     /** When this region, as the owner, took the device from {@link #FORMER_CONNECTOR}, in the same unit, or 0. */
     CONNECTOR_CHANGE_SECONDS,
     /** When this region last learned of a change of the device's present or former groups, in the same unit, or 0. */
-    GROUP_CHANGE_SECONDS
+    GROUP_CHANGE_SECONDS,
+    /** 1 or 0, as in {@code DeviceRecord}. */
+    HAS_AMBIGUOUS_GROUP
 }

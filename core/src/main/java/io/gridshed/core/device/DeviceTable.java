@@ -3,13 +3,17 @@ package io.gridshed.core.device;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.gridshed.core.region.proto.ColumnPage;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.IdPage;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.VendorGroup;
 import io.gridshed.core.store.MemoryRecordStore;
 import io.gridshed.core.store.RecordStore;
 import io.gridshed.protocol.message.ComfortLimit;
@@ -306,12 +310,31 @@ public final class DeviceTable {
         }
         // A concurrent reader must find the device among the recipients of the group that it leaves.
         formerGroups.setGroups(deviceIndex, device.getFormerGroupsList());
+        if (device.getHasAmbiguousGroup()
+                || !getName(DeviceField.VENDOR_GROUP, deviceIndex).equals(device.getVendorGroup())) {
+            setValue(DeviceField.HAS_AMBIGUOUS_GROUP, deviceIndex, device.getHasAmbiguousGroup() ? 1 : 0);
+        }
         setName(DeviceField.CONNECTOR, deviceIndex, device.getConnector());
         setName(DeviceField.VENDOR_GROUP, deviceIndex, device.getVendorGroup());
         setValue(DeviceField.EXPIRY_ENFORCER, deviceIndex, device.getExpiryEnforcer());
         var comfortLimit = new ComfortLimit(device.getComfortMinimumTenths(), device.getComfortMaximumTenths());
         setValue(DeviceField.COMFORT_LIMIT, deviceIndex, comfortLimit.toPackedInt());
         raiseValue(DeviceField.KEY_GENERATION, deviceIndex, device.getKeyGeneration());
+    }
+
+    /** Sets {@link DeviceField#HAS_AMBIGUOUS_GROUP} for each device whose group name several connectors have, and returns those devices. */
+    public RoaringBitmap markAmbiguousGroups() {
+        Map<VendorGroup, RoaringBitmap> groups =
+                new VendorGroups(this).groupRecipients(RoaringBitmap.bitmapOfRange(0, publishedCount));
+        Multiset<String> names = HashMultiset.create(Iterables.transform(groups.keySet(), VendorGroup::getName));
+        var ambiguous = new RoaringBitmap();
+        groups.forEach((group, members) -> {
+            if (names.count(group.getName()) > 1) {
+                ambiguous.or(members);
+            }
+        });
+        ambiguous.forEach((int deviceIndex) -> setValue(DeviceField.HAS_AMBIGUOUS_GROUP, deviceIndex, 1));
+        return ambiguous;
     }
 
     /** Returns whether {@code record} takes the device from a connector whose equipment keeps a curtailment by itself. */

@@ -234,6 +234,7 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setConnector(getConnector(deviceIndex))
                 .setVendorGroup(getVendorGroup(deviceIndex))
                 .addAllFormerGroups(table.get().getFormerGroups().listGroups(deviceIndex))
+                .setHasAmbiguousGroup(getValue(DeviceField.HAS_AMBIGUOUS_GROUP, deviceIndex) != 0)
                 .setExpiryEnforcer(getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex))
                 .setComfortMinimumTenths(comfortLimit.minimumTenths())
                 .setComfortMaximumTenths(comfortLimit.maximumTenths())

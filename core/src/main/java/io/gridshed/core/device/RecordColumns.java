@@ -36,7 +36,8 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
     static final int CONNECTOR = 14;
     static final int VENDOR_GROUP = 15;
     static final int EXPIRY_ENFORCER = 16;
-    static final int VALUE_COUNT = 17;
+    static final int HAS_AMBIGUOUS_GROUP = 17;
+    static final int VALUE_COUNT = 18;
 
     /** The table's column for each value. */
     static final ImmutableList<DeviceField> FIELDS = ImmutableList.of(
@@ -56,7 +57,8 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
             DeviceField.EXACT_ID_MASK,
             DeviceField.CONNECTOR,
             DeviceField.VENDOR_GROUP,
-            DeviceField.EXPIRY_ENFORCER);
+            DeviceField.EXPIRY_ENFORCER,
+            DeviceField.HAS_AMBIGUOUS_GROUP);
 
     final IdBuffer deviceIds = new IdBuffer();
     final IdBuffer homeIds = new IdBuffer();
@@ -114,6 +116,7 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
                 .setConnector(getLabel(values[CONNECTOR][position]))
                 .setVendorGroup(getLabel(values[VENDOR_GROUP][position]))
                 .addAllFormerGroups(listFormerGroups(position))
+                .setHasAmbiguousGroup(values[HAS_AMBIGUOUS_GROUP][position] != 0)
                 .setExpiryEnforcer(values[EXPIRY_ENFORCER][position])
                 .setKeyGeneration(values[KEY_GENERATION][position])
                 .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN][position] != 0)

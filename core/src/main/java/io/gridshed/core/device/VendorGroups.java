@@ -3,6 +3,7 @@ package io.gridshed.core.device;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.VendorGroup;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,23 @@ public final class VendorGroups {
 
     public RoaringBitmap findRecipients(VendorGroup group) {
         return RoaringBitmap.or(findMembers(group), table.getFormerGroups().findDevices(group));
+    }
+
+    /** Returns those of {@code devices} that may be in any connector's group of their group's name, because version 5 kept no former groups. */
+    public RoaringBitmap filterAmbiguousDevices(RoaringBitmap devices) {
+        return table.filterByFlag(DeviceField.HAS_AMBIGUOUS_GROUP, devices, /* isSet= */ true);
+    }
+
+    /** Returns the devices, of any connector, that have the group name of one of {@code devices}. */
+    public RoaringBitmap findDevicesWithSameGroupName(RoaringBitmap devices) {
+        var values = new RoaringBitmap();
+        List<String> names = new ArrayList<>();
+        for (int deviceIndex : table.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices)) {
+            if (values.checkedAdd(table.getValue(DeviceField.VENDOR_GROUP, deviceIndex))) {
+                names.add(table.getName(DeviceField.VENDOR_GROUP, deviceIndex));
+            }
+        }
+        return table.findLabelledDevices(DeviceField.VENDOR_GROUP, names);
     }
 
     /** Returns the recipients among {@code devices} of each group that has one, in an order that is the same on every node. */

@@ -19,6 +19,7 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
      * @param reporting the devices with a recent report
      * @param overdue the assigned devices whose command is lost, so that releasing them changes no load
      * @param excluded the assigned devices that their connector does not command
+     * @param ambiguityExclusions the assigned devices whose group may reach a restricted device of another connector
      */
     DevicePools findPools(
             Availability availability,
@@ -26,6 +27,7 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
             RoaringBitmap reporting,
             RoaringBitmap overdue,
             RoaringBitmap excluded,
+            RoaringBitmap ambiguityExclusions,
             long nowMillis) {
         RoaringBitmap available = RoaringBitmap.and(reporting, availability.eligible());
 
@@ -39,6 +41,7 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
         rotating.or(RoaringBitmap.andNot(event.assignedDevices(), units.keepWholeUnits(event.assignedDevices())));
         // Renewed leases of a divided group would keep the exemption of a member elsewhere pending.
         rotating.or(units.findDividedUnits(excluded));
+        rotating.or(ambiguityExclusions);
         rotating.and(event.assignedDevices());
         releasable.andNot(rotating);
         for (AssignmentChange change : event.changes()) {

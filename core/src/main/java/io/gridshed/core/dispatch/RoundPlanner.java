@@ -354,6 +354,7 @@ public final class RoundPlanner {
                 RoaringBitmap.or(partitions.stream()
                         .map(partition -> Bitmaps.decodeBitmap(partition.getExcludedDevices()))
                         .iterator()),
+                state.findAmbiguityExclusions(event.getEventId(), event.assignedDevices()),
                 nowMillis);
         SupplyCurve supply = pools.createSupplyCurve(responses);
         double overdueWatts = sumWatts(overdue, index.getStrata(), responses, StratumResponse::additionWatts);

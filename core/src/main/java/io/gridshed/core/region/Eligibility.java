@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
@@ -49,6 +50,7 @@ final class Eligibility {
     /** Returns the units among {@code candidates} whose devices are all eligible. An index need not be in use. */
     RoaringBitmap filterDevices(RoaringBitmap candidates) {
         RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, findRestrictedDevices(data, eventId, candidates));
+        unrestricted.andNot(findAmbiguityExclusions(data, eventId, candidates));
         unrestricted.andNot(exhaustedDevices);
         unrestricted.andNot(Bitmaps.filterBitmap(
                 data.devices.getOwnershipTable().filterListedDevices(unrestricted),
@@ -75,6 +77,17 @@ final class Eligibility {
                 data.restrictions.findOptedOutDevices(eventId, devices),
                 data.devices.filterByFlag(DeviceField.IS_OWNED, devices, /* isSet= */ false),
                 data.devices.filterByFlag(DeviceField.IS_OPTED_OUT_LOCALLY, devices, /* isSet= */ true));
+    }
+
+    /** Returns a new bitmap of those {@code devices} that have the group name of an owned, restricted device with an ambiguous group. */
+    static RoaringBitmap findAmbiguityExclusions(RegionData data, String eventId, RoaringBitmap devices) {
+        VendorGroups groups = data.registry.getVendorGroups();
+        RoaringBitmap ambiguous = data.devices.filterByFlag(
+                DeviceField.IS_OWNED,
+                groups.filterAmbiguousDevices(groups.findDevicesWithSameGroupName(devices)),
+                /* isSet= */ true);
+        return RoaringBitmap.and(
+                devices, groups.findDevicesWithSameGroupName(findRestrictedDevices(data, eventId, ambiguous)));
     }
 
     /** Returns whether a device with {@code shadow} is among the assigned devices of the shadow's event. */

@@ -77,6 +77,7 @@ final class EnrollmentApplier {
                 .clearMeterImportLimitWatts()
                 .clearIsMeterRangeKnown()
                 .clearExactIdMask()
+                .clearHasAmbiguousGroup()
                 .build();
     }
 }

@@ -66,6 +66,7 @@ final class RegionData {
                 getHeader().getEpoch(),
                 getHeader().getAppliedIndex(),
                 getHeader().getLoggedTimeMillis()));
+        devices.markAmbiguousGroups();
     }
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */

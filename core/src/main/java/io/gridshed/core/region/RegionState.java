@@ -26,6 +26,9 @@ import org.roaringbitmap.RoaringBitmap;
 public interface RegionState {
     DeviceRegistry getRegistry();
 
+    /** Returns a new bitmap of those {@code devices} whose group may reach a restricted device that has {@code has_ambiguous_group}. */
+    RoaringBitmap findAmbiguityExclusions(String eventId, RoaringBitmap devices);
+
     ShadowTable getShadows();
 
     /** Returns the log index of the last entry that is fully applied. Read barriers do not advance it. */

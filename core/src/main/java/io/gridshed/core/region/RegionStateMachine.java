@@ -355,6 +355,11 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::restriction);
     }
 
+    @Override
+    public RoaringBitmap findAmbiguityExclusions(String eventId, RoaringBitmap devices) {
+        return Eligibility.findAmbiguityExclusions(data, eventId, devices);
+    }
+
     /** Returns a new bitmap of the {@code candidates} that any restriction covers. */
     public RoaringBitmap filterRestrictedDevices(RoaringBitmap candidates) {
         var devices = new RoaringBitmap();

@@ -8,8 +8,10 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.VendorGroups;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region that has a member of a vendor's group knows all of its members, wherever they are. */
 class DividedGroupTest {
@@ -75,6 +78,31 @@ class DividedGroupTest {
         assertThat(listKnownMembers("north", "d0")).containsExactlyInAnyOrder("d0", "d1");
     }
 
+    @Test
+    void excludesAGroupOfTheSameNameOnlyWhileAnOptOutOfVersion5Lasts() {
+        convertWithRestriction(RestrictionKind.RESTRICTION_KIND_OPT_OUT);
+        assertThat(isCommandable("d0")).isFalse();
+        importDevice("d1", "north", "bolt", "g");
+        center.archiveCenter();
+        center.restoreCenter();
+        center.rebuildCell("north");
+        assertThat(isCommandable("d0")).isFalse();
+
+        removeRestriction();
+
+        assertThat(isCommandable("d0")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("An exemption of version 5 gives its device former groups, which only an import ends")
+    void freesAGroupOfTheSameNameWhenAnExemptionOfVersion5IsRemoved() {
+        convertWithRestriction(RestrictionKind.RESTRICTION_KIND_EXEMPTION);
+
+        removeRestriction();
+
+        assertThat(isCommandable("d0")).isTrue();
+    }
+
     @ParameterizedTest
     @MethodSource("streamSeeds")
     void keepsEveryRegionsMembersEqualToTheDirectorys(long seed) {
@@ -104,6 +132,35 @@ class DividedGroupTest {
 
     static LongStream streamSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("gridshed.seedCount", 50));
+    }
+
+    private void convertWithRestriction(RestrictionKind kind) {
+        center.formatVersion = 5;
+        importDevice("d0", "north", "acme", "g");
+        importDevice("d1", "north", "bolt", "g");
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("r1")
+                        .setKind(kind)
+                        .addDeviceIds("d1")));
+        center.deliverAllItems();
+        center.formatVersion = CenterState.FORMAT.currentVersion();
+        importDevice("d2", "north", "acme", "");
+        center.deliverAllItems();
+    }
+
+    private void removeRestriction() {
+        center.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("r1"));
+        center.deliverAllItems();
+    }
+
+    /** Returns whether a device that is the only member of its group is eligible, and the group has no other recipient. */
+    private boolean isCommandable(String deviceId) {
+        return listKnownMembers("north", deviceId).size() == 1
+                && center.getCell("north")
+                        .findEligibleDevices(
+                                EventSpec.newBuilder().setEventId("E1").build(), center.nowMillis + 3_600_000)
+                        .contains(center.getCellIndex("north", deviceId));
     }
 
     private void checkMembers() {

@@ -32,11 +32,17 @@ final class PlannerFixture {
     final DeviceObservations observations = new DeviceObservations();
     RoundPlanner planner = new RoundPlanner(readObservations(), DispatchSettings.DEFAULT);
     long nowMillis = 1_800_000_000_000L;
+    int formatVersion;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private long centerSequence;
 
     PlannerFixture() {
+        this(RegionStateMachine.FORMAT.currentVersion());
+    }
+
+    PlannerFixture(int formatVersion) {
+        this.formatVersion = formatVersion;
         applyEntry(createEntry().setInitializeCellId("cell"));
         applyChange(RegistryChange.newBuilder()
                 .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1)));
@@ -166,7 +172,7 @@ final class PlannerFixture {
     }
 
     private ControlEntry.Builder createEntry() {
-        return RegionStateMachine.createEntry(nowMillis);
+        return RegionStateMachine.createEntry(nowMillis).setFormatVersion(formatVersion);
     }
 
     private void applyEntry(ControlEntry.Builder entry) {

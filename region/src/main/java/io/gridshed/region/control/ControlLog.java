@@ -214,10 +214,13 @@ public final class ControlLog implements ControlPlane {
     /** Returns whether {@code changes} may have taken a device from a group under whose name a connector can still send its curtailment. */
     private boolean hasRegroupedUnreleasedDevice(List<RegistryChange> changes) {
         long minChangeMillis = state.getLoggedTimeMillis() - ControlTiming.MAX_LEASE.toMillis();
-        return changes.stream().anyMatch(part -> part.hasEnrollDevices() || part.hasEnrollPackedDevices())
-                && state.findUnconfirmedDevices().stream()
-                        .anyMatch(
-                                deviceIndex -> state.getRegistry().getGroupChangeMillis(deviceIndex) > minChangeMillis);
+        if (changes.stream().noneMatch(part -> part.hasEnrollDevices() || part.hasEnrollPackedDevices())) {
+            return false;
+        }
+        RoaringBitmap regrouped = Bitmaps.filterBitmap(
+                state.findUnconfirmedDevices(),
+                deviceIndex -> state.getRegistry().getGroupChangeMillis(deviceIndex) > minChangeMillis);
+        return !regrouped.isEmpty() && RoaringBitmap.intersects(regrouped, findEnrolledDevices(changes));
     }
 
     private CompletableFuture<ControlResult> awaitRestrictions(
@@ -379,12 +382,15 @@ public final class ControlLog implements ControlPlane {
         if (state.streamRestrictions().findAny().isEmpty()) {
             return new RoaringBitmap();
         }
-        RoaringBitmap enrolled = findDevices(changes.stream()
+        return state.filterRestrictedDevices(Bitmaps.filterBitmap(
+                findEnrolledDevices(changes), deviceIndex -> !state.isNeverCommanded(deviceIndex)));
+    }
+
+    private RoaringBitmap findEnrolledDevices(List<RegistryChange> changes) {
+        return findDevices(changes.stream()
                 .flatMap(change -> RegionInputs.listEnrolledDevices(change).stream())
                 .map(DeviceRecord::getDeviceId)
                 .toList());
-        return state.filterRestrictedDevices(
-                Bitmaps.filterBitmap(enrolled, deviceIndex -> !state.isNeverCommanded(deviceIndex)));
     }
 
     private RoaringBitmap findDevices(List<String> deviceIds) {

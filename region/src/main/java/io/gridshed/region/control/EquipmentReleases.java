@@ -114,6 +114,16 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
                 unreleased.or(dependent);
             }
         });
+        RoaringBitmap ambiguous = groups.filterAmbiguousDevices(Bitmaps.filterBitmap(devices, registry::isOwned));
+        groups.groupRecipients(groups.findDevicesWithSameGroupName(ambiguous)).forEach((group, recipients) -> {
+            RoaringBitmap dependent = Bitmaps.filterBitmap(
+                    RoaringBitmap.and(ambiguous, groups.findDevicesWithSameGroupName(recipients)),
+                    deviceIndex -> registry.getVendorGroup(deviceIndex).equals(group.getName())
+                            && !registry.getConnector(deviceIndex).equals(group.getConnector()));
+            if (!dependent.isEmpty() && mayBeCurtailed(group, eventId)) {
+                unreleased.or(dependent);
+            }
+        });
         return unreleased;
     }
 

@@ -110,6 +110,22 @@ class ControlLogTest {
     }
 
     @Test
+    void acknowledgesAnImportOfOtherDevicesWithoutTheConnectorsFence() {
+        control.setSendFence(CompletableFuture::new);
+        var regrouping = createEnrollment(3, 3).toBuilder();
+        regrouping
+                .getEnrollDevicesBuilder()
+                .getDevicesBuilder(0)
+                .setConnector("acme")
+                .setVendorGroup("g");
+        assertThat(control.applyRegistryChange(regrouping.build())).isNotDone();
+        var unrelated = createEnrollment(4, 1).toBuilder();
+        unrelated.getEnrollDevicesBuilder().getDevicesBuilder(0).setDeviceId("other");
+
+        assertThat(control.applyRegistryChange(unrelated.build())).isCompleted();
+    }
+
+    @Test
     void releasesAtOnceButAcknowledgesCancelAfterSendWindow() {
         var acknowledgement =
                 control.deliverEvent(SPEC.toBuilder().setIsCancelled(true).build());

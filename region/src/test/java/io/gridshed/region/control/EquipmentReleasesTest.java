@@ -108,6 +108,28 @@ class EquipmentReleasesTest {
         assertThat(isUnreleased("joined", 1)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void countsADeviceWithAnAmbiguousGroupWhileAnotherConnectorsGroupOfItsNameIsCurtailed(boolean hasAmbiguousGroup) {
+        curtailCharger("g");
+        confirmCommand();
+        var enrollment = EnrollDevices.newBuilder();
+        enrollment
+                .addDevicesBuilder()
+                .setDeviceId("other")
+                .setConnector("bolt")
+                .setVendorGroup("g")
+                .setHasAmbiguousGroup(hasAmbiguousGroup)
+                .setRatedWatts(7000)
+                .setExpiryEnforcer(ExpiryEnforcer.VENDOR.ordinal());
+        applyChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
+        assertThat(isUnreleased("other", 1)).isEqualTo(hasAmbiguousGroup);
+
+        addExemption(Restriction.newBuilder().addDeviceIds("charger"));
+        confirmCommand();
+        assertThat(isUnreleased("other", 1)).isFalse();
+    }
+
     @Test
     void answersThatAGroupMayReachADeviceUntilItKnowsIt() {
         enrollCharger(/* isRebuild= */ false);
