@@ -124,7 +124,10 @@ public final class RegionNode {
                 registers.ignoreImpossibleBoundaries(context.config().readingIntervalS(), readingSink::getMaxEndMillis),
                 closer);
         control.setSendFence(new ConnectorFence(context, state, connectorHub)::startFence);
-        services.add(new RegionConnectorService(connectorHub, new EquipmentReleases(state, observations, control)));
+        services.add(new RegionConnectorService(
+                connectorHub,
+                new EquipmentReleases(
+                        state, observations, control, EquipmentReleases.createBatchConnectorFilter(context))));
         adapters.startRpcServer(context, connectorHub, services, closer);
 
         routes.addAll(control.createRoutes());

@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import com.google.common.collect.Maps;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
@@ -14,6 +15,7 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.VendorGroup;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.region.proto.GroupRecipients;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
 import io.gridshed.server.registry.EquipmentQuery;
@@ -24,13 +26,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the equipment for which an exemption is not yet in effect. Waiting for it would take up to a lease, and hold up the
  * answers to all later changes, so each attempt of a request asks instead.
+ *
+ * @param isBatchConnector tests whether the connector with a name takes a group's members from the vendor's list
  */
-public record EquipmentReleases(RegionStateMachine state, RegionObservations observations, ControlReplica control) {
+public record EquipmentReleases(
+        RegionStateMachine state,
+        RegionObservations observations,
+        ControlReplica control,
+        Predicate<String> isBatchConnector) {
+    public static Predicate<String> createBatchConnectorFilter(NodeContext context) {
+        return name -> context.config().connectors().stream()
+                .anyMatch(connector ->
+                        connector.name().equals(name) && connector.kind().equals(ConnectorConfig.VENDOR_CLOUD_KIND));
+    }
+
     /** Returns whether this region owes a release to a device of the restriction. Blocks as {@link #filterUnreleased} does. */
     boolean hasUnreleased(String restrictionId) {
         return state.findRestriction(restrictionId)
@@ -104,14 +119,15 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
         RoaringBitmap selected = filterLeased(equipment, expiredMillis - maxLeaseMillis);
         groups.groupRecipients(devices).forEach((group, recipients) -> {
             // A device's own release vouches for its group only if its lease is from the time of its membership.
-            // One from before a change is recent for two lease durations. By then no former group is commanded.
+            // One from before a change is recent for two lease durations. By then no former group reaches it.
             RoaringBitmap dependent = Bitmaps.filterBitmap(
                     recipients,
                     deviceIndex -> registry.getGroupChangeMillis(deviceIndex) + 2 * maxLeaseMillis > expiredMillis
                             || (!selected.contains(deviceIndex)
                                     && groups.getGroup(deviceIndex).equals(group)));
             if (!dependent.isEmpty() && mayBeCurtailed(group, eventId)) {
-                unreleased.or(dependent);
+                unreleased.or(
+                        Bitmaps.filterBitmap(dependent, deviceIndex -> !isCurtailedWithoutDevice(group, deviceIndex)));
             }
         });
         RoaringBitmap ambiguous = groups.filterAmbiguousDevices(Bitmaps.filterBitmap(devices, registry::isOwned));
@@ -125,6 +141,28 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
             }
         });
         return unreleased;
+    }
+
+    /**
+     * Returns whether {@code group} is a former batch group of the device, whose curtailments are all confirmed and from after its departure.
+     * The adapter sends none while the vendor lists a member without one.
+     */
+    private boolean isCurtailedWithoutDevice(VendorGroup group, int deviceIndex) {
+        DeviceRegistry registry = state.getRegistry();
+        long expiredMillis = getExpiredMillis();
+        if (!isBatchConnector.test(group.getConnector())
+                || registry.getConnector(deviceIndex).equals(group.getConnector())
+                || mayHaveUnknownLeases(expiredMillis)) {
+            return false;
+        }
+        RoaringBitmap members = registry.getVendorGroups().findMembers(group);
+        long changeMillis = registry.getGroupChangeMillis(deviceIndex);
+        return filterUnconfirmed(filterLeased(members, expiredMillis)).isEmpty()
+                && state.getEvents().stream()
+                        .filter(event -> event.getHardEndMillis() > expiredMillis)
+                        .flatMap(event -> event.changes().stream())
+                        .noneMatch(change -> change.timeMillis() <= changeMillis
+                                && RoaringBitmap.intersects(change.addedDevices(), members));
     }
 
     private boolean mayBeCurtailed(VendorGroup group, String eventId) {
@@ -149,14 +187,18 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
     }
 
     private RoaringBitmap filterLeased(RoaringBitmap devices, long timeMillis) {
-        // A restored or rebuilt cell does not know the leases that its predecessor granted.
-        if (state.getLogGaps().stream()
-                .anyMatch(gap -> gap.getEndMillis() == 0
-                        || gap.getEndMillis() + ControlTiming.MAX_LEASE.toMillis() > timeMillis)) {
+        if (mayHaveUnknownLeases(timeMillis)) {
             return devices;
         }
         Int2LongMap endsMillis = state.getLastCurtailmentEndsMillis(devices);
         return Bitmaps.filterBitmap(devices, deviceIndex -> endsMillis.get(deviceIndex) > Math.max(0, timeMillis));
+    }
+
+    /** A restored or rebuilt cell does not know the leases that its predecessor granted. */
+    private boolean mayHaveUnknownLeases(long timeMillis) {
+        return state.getLogGaps().stream()
+                .anyMatch(gap -> gap.getEndMillis() == 0
+                        || gap.getEndMillis() + ControlTiming.MAX_LEASE.toMillis() > timeMillis);
     }
 
     private RoaringBitmap filterUnconfirmed(RoaringBitmap devices) {

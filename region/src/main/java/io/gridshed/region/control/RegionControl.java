@@ -66,7 +66,8 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         control = new ControlLog(log, state, clock, observations, context.timeSource());
         control.setRetirementCheck(context.liveConfig()::isRetired);
         synchronizer = new ClockSynchronizer(context, clock, log, state);
-        statusReader = new StatusReader(context.node().id(), control, observations);
+        statusReader = new StatusReader(
+                context.node().id(), control, observations, EquipmentReleases.createBatchConnectorFilter(context));
         localOperations = new LocalOperations(
                 context.node().site(),
                 control,

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -65,8 +66,15 @@ public final class StatusReader {
     private final RegionObservations observations;
     private final DeviceStatusReader devices;
     private final EventCountCache eventCounts;
+    private final Predicate<String> isBatchConnector;
 
     public StatusReader(String nodeId, ControlLog control, RegionObservations observations) {
+        this(nodeId, control, observations, _ -> false);
+    }
+
+    StatusReader(
+            String nodeId, ControlLog control, RegionObservations observations, Predicate<String> isBatchConnector) {
+        this.isBatchConnector = isBatchConnector;
         this.nodeId = nodeId;
         this.control = control;
         this.state = control.getState();
@@ -199,6 +207,6 @@ public final class StatusReader {
     }
 
     EquipmentReleases createEquipmentReleases() {
-        return new EquipmentReleases(state, observations, control);
+        return new EquipmentReleases(state, observations, control, isBatchConnector);
     }
 }

@@ -130,6 +130,39 @@ class EquipmentReleasesTest {
         assertThat(isUnreleased("other", 1)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "batch, false, true, false",
+        "batch, false, false, true",
+        "batch, true, true, true",
+        "openadr, false, true, true"
+    })
+    void countsAFormerMemberUnlessItsBatchGroupWasCurtailedAfterItsDeparture(
+            String connector, boolean isCurtailedBeforeDeparture, boolean isConfirmed, boolean isExpected) {
+        enrollCharger(/* isRebuild= */ false);
+        enrollDevice("charger", connector, ExpiryEnforcer.VENDOR, "g");
+        if (isCurtailedBeforeDeparture) {
+            startEvent(0);
+        }
+        enrollDevice("former", connector, ExpiryEnforcer.VENDOR, "g");
+        var departure = EnrollDevices.newBuilder();
+        departure
+                .addDevicesBuilder()
+                .setDeviceId("former")
+                .setRatedWatts(7000)
+                .addFormerGroups(VendorGroups.createGroup(connector, "g"));
+        applyChange(RegistryChange.newBuilder().setEnrollDevices(departure));
+        if (!isCurtailedBeforeDeparture) {
+            startEventAt(START_MILLIS + 5000, 0);
+        }
+        if (isConfirmed) {
+            confirmCommand();
+        }
+
+        assertThat(state.getShadows().isCurtailment(0)).isTrue();
+        assertThat(isUnreleased("former", 1)).isEqualTo(isExpected);
+    }
+
     @Test
     void answersThatAGroupMayReachADeviceUntilItKnowsIt() {
         enrollCharger(/* isRebuild= */ false);
@@ -186,14 +219,18 @@ class EquipmentReleasesTest {
     }
 
     private void startEvent(int... deviceIndexes) {
+        startEventAt(START_MILLIS, deviceIndexes);
+    }
+
+    private void startEventAt(long timeMillis, int... deviceIndexes) {
         state.applyEntry(
                 state.getAppliedIndex() + 1,
-                RegionStateMachine.createEntry(START_MILLIS)
-                        .setEventSpec(ControlMessages.createSpec("peak", START_MILLIS))
+                RegionStateMachine.createEntry(timeMillis)
+                        .setEventSpec(ControlMessages.createSpec("peak", timeMillis))
                         .build());
         state.applyEntry(
                 state.getAppliedIndex() + 1,
-                RegionStateMachine.createEntry(START_MILLIS)
+                RegionStateMachine.createEntry(timeMillis)
                         .setRound(ControlMessages.createFirstRound("peak", deviceIndexes))
                         .build());
     }
@@ -244,7 +281,10 @@ class EquipmentReleasesTest {
                         ? (Object) true
                         : (Object) (START_MILLIS + elapsedMinutes * 60_000L));
         return new EquipmentReleases(
-                state, PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT), control);
+                state,
+                PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT),
+                control,
+                "batch"::equals);
     }
 
     private void applyChange(RegistryChange.Builder change) {
