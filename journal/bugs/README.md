@@ -55,6 +55,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A device that was enrolled elsewhere during its removal was never redirected](reenrollment-during-removal.md)
 - [A device that was moved twice lost its region to a stale redirect](stale-redirect-after-second-move.md)
 - [A device that was offline during its move stayed charged](offline-move-stays-charged.md)
+- [A disk with slow fsyncs throttled readings to a few kB/s](slow-fsync-throttles-readings.md)
 - [A dispatcher approved her own request with her local token](local-token-approves-own-request.md)
 - [A drill calls production's webhooks](drill-calls-production-webhooks.md)
 - [A failed write of the term was neither logged nor fatal](failed-term-write.md)
@@ -135,6 +136,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A rebuilt cell never settled an event that resumed in it](rebuilt-cell-never-settles-resumed-event.md)
 - [A rebuilt cell redirected a curtailed device without releasing it](rebuilt-cell-redirects-before-release.md)
 - [A reconciliation deducts a correction twice, or hides an overpayment](reconcile-misreads-billed-amounts.md)
+- [A reconciliation drops a correction that no lost run billed](reconcile-drops-unbilled-corrections.md)
 - [A reconciliation takes back the pay for a lost event](reconcile-reclaims-a-lost-event.md)
 - [A reconnect after a release left a vehicle without charge](reconnect-leaves-charger-suspended.md)
 - [A refused snapshot chunk restored a deposed leader's membership](membership-from-refused-chunk.md)
@@ -212,6 +214,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
 - [A standing OpenADR event got no dispatch](standing-openadr-event-refused.md)
+- [A standing OpenADR event's later event escaped an operator's cancel or end, or left a region out](later-event-escapes-operator.md)
+- [A standing OpenADR event's shed from "now" was accepted and shed nothing](standing-event-shed-from-now-lost.md)
 - [A statement books no correction once the rows of a settled version are lost](settled-rows-lost.md)
 - [A statement counted shed twice after a change to premises meters](statement-omits-last-pages.md)
 - [A statement omitted an event of its period](statement-omits-event.md)
@@ -285,6 +289,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An exemption is acknowledged while equipment holds a curtailment](exemption-acknowledged-before-equipment-release.md)
 - [An exemption missed a second enrolled spelling of its home](exemption-misses-enrolled-spelling.md)
 - [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
+- [An exemption stayed pending for a batch group that its device had left](former-batch-group-delays-exemption.md)
 - [An exemption stays pending while a divided group is assigned](divided-group-keeps-exemption-pending.md)
 - [An exemption waited behind earlier imports and opt-outs](exemption-waits-behind-backlog.md)
 - [An exemption was acknowledged while a group still curtailed its home](exemption-ignores-group-elsewhere.md)
@@ -305,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An open-ended OpenADR event could not resume](open-ended-event-cannot-resume.md)
 - [An operator's amend outlasted the next step](openadr-operator-amend-outlasts-step.md)
 - [An operator's cancel did not end an OpenADR event](openadr-operator-cancel-not-final.md)
+- [An opt-out during the upgrade excluded another vendor's group for good](upgrade-excludes-other-vendors-group.md)
 - [An opt-out without a counter is ignored](opt-out-without-counter-ignored.md)
 - [An outage of the archive keeps exemptions pending](archive-outage-keeps-exemptions-pending.md)
 - [An outage of the cell, or a reconnect in a ramp, returned all chargers at once](chargers-return-together.md)
@@ -329,6 +335,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Each region used the whole limit of a shared feeder](feeder-limit-divided-only-at-creation.md)
 - [Entries of 44df8a5a replayed to another state](version-5-changed-in-place.md)
 - [Events that a wrong time finished stayed active, and took a later event's shed](time-reset-leaves-events.md)
+- [Exemptions waited behind unrelated imports](exemption-waits-behind-unrelated-import.md)
 - [Failed seeds of the deterministic simulation](open-seeds.md)
 - [False event states and reasons in the console](console-false-event-states.md)
 - [False statements about exemptions, homes and results](console-false-records.md)
@@ -447,8 +454,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The simulation rejected two legal histories of a moved device's readings](simulation-rejects-legal-readings.md)
 - [The simulation's models excused real bugs](model-exceptions.md)
 - [The simulator reported violations of P4 that no server committed](false-violations-over-mqtt.md)
+- [The simulator's reported lag omitted unread input](simulator-lag-omits-unread-input.md)
 - [The status of the archive fails on a bundle, and trusts the writer's clock](archive-status-misreports.md)
 - [The suffix `utc` was read as local time](lowercase-utc.md)
+- [The upgrade curtailed exempt homes that 44df8a5a had protected](upgrade-window-curtails-exempt-home.md)
 - [The upgrade from 0.1.0 made a cell's replicas diverge](upgrade-diverges-replicas.md)
 - [The upgrade from f5ea7f3c began to curtail unmetered devices](upgrade-curtails-unmetered-devices.md)
 - [Three meter formats were misread](meter-formats-misread.md)
