@@ -291,6 +291,7 @@ public final class ChargerSession {
         }
         boolean isUrgent = nowMillis < responseEndMillis
                 || reconciler.isProbing()
+                || reconciler.hasResumeAttempt()
                 || (!clock.isVerified() && !clock.hasVerificationTimedOut());
         if (isHeartbeatDue) {
             // The result of a Heartbeat sets the charger's clock.

@@ -148,9 +148,14 @@ final class ProfileReconciler {
         return planner.isProbing();
     }
 
+    boolean hasResumeAttempt() {
+        return resumeAttempt != null;
+    }
+
     /** Takes a current sample of the outlet. {@code powerWatts} is measured, derived or {@link MeterSample#UNKNOWN}. */
     void recordSample(MeterSample sample, int powerWatts, long nowMillis) {
         planner.recordSample(sample, powerWatts, getHeldProfile(), nowMillis);
+        resumeTracker.recordSample(sample, nowMillis);
     }
 
     /** Follows the outlet's transaction, whose end deletes the profile, and its state. */
@@ -272,7 +277,7 @@ final class ProfileReconciler {
         return resumeAttempt != null
                 && resumeAttempt.directive().equals(directive)
                 && nowMillis < resumeAttempt.endMillis()
-                && outlet.isSuspended();
+                && resumeTracker.isSuspended();
     }
 
     /**

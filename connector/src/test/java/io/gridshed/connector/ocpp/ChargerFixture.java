@@ -111,6 +111,9 @@ final class ChargerFixture {
         /** How long the session takes to read each of the charger's messages, as in an overloaded process. */
         int uplinkDelaySeconds;
 
+        /** Whether the state {@code Charging} never arrives, as if it were queued behind an unacknowledged sample. */
+        boolean isChargingStateBlocked;
+
         private final ArrayDeque<DelayedText> delayedTexts = new ArrayDeque<>();
 
         Connection connection;
@@ -190,6 +193,12 @@ final class ChargerFixture {
         @Override
         public void sendText(String text) {
             Connection current = connection;
+            if (isChargingStateBlocked && text.contains("\"Charging\"")) {
+                var result =
+                        new OcppMessage.CallResult(OcppMessage.parseText(text).messageId(), OcppJson.createObject());
+                current.transmitMessage(() -> firmware.receiveMessage(result, nowMillis));
+                return;
+            }
             Runnable delivery = () -> current.transmitMessage(() -> current.session.receiveText(text));
             delayedTexts.add(new DelayedText(nowMillis + 1000L * uplinkDelaySeconds, delivery));
             deliverDueTexts();

@@ -278,6 +278,22 @@ class ChargerQuirkTest {
     }
 
     @Test
+    void clearsTheResumingLimitWhenSamplesShowChargingBeforeTheState() {
+        ChargerQuirk[] quirks = {ChargerQuirk.STAYS_PAUSED, ChargerQuirk.NO_COMPOSITE_SCHEDULE};
+        fixture.restartConnector(quirks);
+        TestCharger charger = fixture.connectCharger(quirks);
+        charger.sendCurtailment(0, 600);
+        charger.isChargingStateBlocked = true;
+
+        charger.sendRelease();
+        fixture.advanceSeconds(30);
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+
+        fixture.advanceSeconds(600);
+        assertThat(charger.listSentLimits()).containsExactly(0, MIN_WATTS);
+    }
+
+    @Test
     void repeatsALimitThatWasIgnoredAfterAPause() {
         fixture.restartConnector(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE, ChargerQuirk.STAYS_PAUSED);
         TestCharger charger =
