@@ -30,6 +30,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A charger accepted every RFID tag](charger-accepts-every-tag.md)
 - [A charger confirms its release, and its exemption stays pending](unreachable-confirmation-dropped.md)
 - [A charger that reconnected after its release stayed at 0 A](reconnected-charger-not-resumed.md)
+- [A charger whose state was delayed stayed at its resuming limit](delayed-state-prolongs-resume.md)
 - [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
 - [A command that arrives late can break a rest or a season's count (open)](late-command-exceeds-limit.md)
