@@ -45,3 +45,8 @@ An amend that can raise the return of an event with limits waits for the regions
 | `EventAmendmentTest`: a later end deletes a last step of 0, and a new start deletes steps | They stay, and shift |
 | `ApprovalTest`: a narrower scope is held for approval | It runs at once, and a wider one is held |
 | `RandomRevisionsTest` allowed a share of 0 after a change of scope in a partition | The exception is gone |
+
+## The check on real servers
+
+`black-box/random_amends.py --seed 3` held at daf05fdf, with 0 violations in 12,864 cases, 202 of them after 15 minutes without contact. Two earlier runs had failed, and its model was corrected after each: for 2 and 3 violations.
+The second also had 26 violations in its first 90 s, at a load average of several hundred, which were not traced.

@@ -132,7 +132,9 @@ class RestoreSourceEndToEndTest {
         awaitArchive();
         int intactCount = listControlRecords().size();
         runCommand("device exempt d1 --reason oxygen");
-        List<String> recordNames = listControlRecords();
+        // An exemption is acknowledged before it is archived, and the test needs a record to damage.
+        List<String> recordNames = await().atMost(InProcessCluster.TIMEOUT)
+                .until(this::listControlRecords, names -> names.size() > intactCount);
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> listControlRecords().size() > recordNames.size());
         eraseSite("north");
