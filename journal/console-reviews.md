@@ -39,3 +39,8 @@ Four states come from an edited response: the measurement beside a lost share, a
 Only the screenshots showed a wrapped top bar, "No event running" above a running event, a row still "Pending" under the acknowledged import, and "was commanded by no event" as a cause of no earnings, although control homes are paid.
 
 One run of the new tests failed: it expected a measured rebound after a step of one second. A region measures a rebound only for a time in proportion to the shed, so the check moved to an event in a ramp of 7 minutes.
+
+## A race in the test of a flat event
+
+`reviewsAFlatEventAndItsAmendmentWithEveryField` once saw no event after its confirmation. Its program's devices never connect, and count for the guard on the target only until the presence timeout after a start.
+The screenshot has a preview from within that time, about a minute into the class, so we infer that the request came after it and was rightly asked to confirm. The devices' ratings now trip the guard at any time.

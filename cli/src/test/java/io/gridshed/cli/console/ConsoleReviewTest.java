@@ -36,8 +36,10 @@ class ConsoleReviewTest extends ConsoleFixture {
     @BeforeAll
     void enrollProgram() throws IOException {
         var devices = new StringBuilder("device_id,region,device_type,rated_kw,program,substation,feeder\n");
+        // These never connect, and count for the guard on the target only just after a start. Their ratings are too
+        // low for it then too, so that it cannot change between a preview and its request.
         IntStream.rangeClosed(1, 9)
-                .forEach(n -> devices.append("smart-%d,north,thermostat,3,smart,S1,F%<d\n".formatted(n)));
+                .forEach(n -> devices.append("smart-%d,north,thermostat,1,smart,S1,F%<d\n".formatted(n)));
         cluster.runCli("program set smart --max-events-per-season 100");
         cluster.runCli("device import", writeFile("smart.csv", devices.toString()));
         approverToken =
