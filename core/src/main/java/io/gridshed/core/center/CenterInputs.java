@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -25,6 +26,11 @@ public final class CenterInputs {
 
     /** Applies {@code proposed}, with a refusal in place of each invalid part. No release has applied such a part. */
     public static byte[] applyEntry(CenterState state, CenterEntry proposed) {
+        return applyEntry(state, proposed, DeviceIdTable.MAX_COUNT);
+    }
+
+    @VisibleForTesting
+    static byte[] applyEntry(CenterState state, CenterEntry proposed, int maxIdCount) {
         CenterEntry entry = proposed.toBuilder()
                 .setTimeMillis(Math.max(0, proposed.getTimeMillis()))
                 .build();
@@ -42,7 +48,8 @@ public final class CenterInputs {
                 yield state.applyEntry(checked.build());
             }
             case IMPORT_DEVICES ->
-                applyIfValid(state, entry, () -> checkBatch(entry.getImportDevices(), state.getDirectory()));
+                applyIfValid(
+                        state, entry, () -> checkBatch(entry.getImportDevices(), state.getDirectory(), maxIdCount));
             case REBALANCE_SHARES ->
                 applyIfValid(state, entry, () -> checkShares(entry.getRebalanceShares(), state.getEvents()));
             default -> state.applyEntry(entry);
@@ -76,7 +83,7 @@ public final class CenterInputs {
         checkArgument(targetWatts >= 0, "target_watts=%s is negative", targetWatts);
     }
 
-    private static void checkBatch(DeviceBatch batch, DeviceDirectory directory) {
+    private static void checkBatch(DeviceBatch batch, DeviceDirectory directory, int maxIdCount) {
         batch.getRetainedFieldsList()
                 .forEach(number -> checkArgument(
                         DeviceRecord.getDescriptor().findFieldByNumber(number) != null,
@@ -91,9 +98,9 @@ public final class CenterInputs {
         }
         checkArgument(deviceCount == 0 || !batch.getRegion().isEmpty(), "region is empty");
         checkArgument(
-                directory.getDeviceCount() + deviceCount <= DeviceIdTable.MAX_COUNT,
-                "The cluster cannot hold more than %s devices, removed ones included",
-                DeviceIdTable.MAX_COUNT);
+                directory.getMaxIdCountAfter(deviceCount) <= maxIdCount,
+                "The cluster cannot hold more than %s devices, homes or labels, former ones included",
+                maxIdCount);
     }
 
     private static Optional<Decision> findDefect(Runnable check) {

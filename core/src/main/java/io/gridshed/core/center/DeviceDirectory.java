@@ -86,6 +86,10 @@ public final class DeviceDirectory {
         return table.getPublishedCount();
     }
 
+    long getMaxIdCountAfter(long recordCount) {
+        return table.getMaxIdCountAfter(recordCount);
+    }
+
     /** Returns the device's directory index, or {@link DeviceIdTable#NOT_FOUND}. */
     public int findDeviceIndex(String deviceId) {
         return records.findDeviceIndex(deviceId);

@@ -43,6 +43,9 @@ public final class DeviceTable {
 
     public static final int EXACT_HOME_ID = 2;
 
+    /** The substation, feeder, program, connector and vendor's group. */
+    private static final int LABELS_PER_RECORD = 5;
+
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final DeviceIdTable homeIds = new DeviceIdTable();
     private final DeviceIdTable labels = new DeviceIdTable();
@@ -109,6 +112,13 @@ public final class DeviceTable {
     /** Includes devices that are added but not yet published. */
     public DeviceIdTable getDeviceIds() {
         return deviceIds;
+    }
+
+    /** Returns an upper bound of the size of the largest table of identifiers after {@code recordCount} more records. */
+    public long getMaxIdCountAfter(long recordCount) {
+        return Math.max(
+                Math.max(deviceIds.getCount(), homeIds.getCount()) + recordCount,
+                labels.getCount() + LABELS_PER_RECORD * recordCount);
     }
 
     /** Returns the number of devices that other threads may use. */

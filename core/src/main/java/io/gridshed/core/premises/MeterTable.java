@@ -118,6 +118,14 @@ public final class MeterTable {
         return newest != null && newest.version() < version;
     }
 
+    /** Returns an upper bound of the size of the larger table of identifiers after {@code meters} are added. */
+    public long getMaxIdCountAfter(List<MeterReadings> meters) {
+        long periodCount = meters.stream()
+                .mapToLong(meter -> meter.getHomes().getPeriodsCount())
+                .sum();
+        return Math.max((long) meterIds.getCount() + meters.size(), homeIds.getCount() + periodCount);
+    }
+
     /** Adds a meter, and its homes unless an import that {@code isVisible} accepts has that version or a later one. Returns its index. */
     public int addMeter(MeterReadings meter, ReadingGrid grid, int importNumber, IntPredicate isVisible) {
         int meterIndex = meterIds.addId(meter.getMeterId());

@@ -1,8 +1,12 @@
 package io.gridshed.region.readings;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.premises.ImportTable;
 import io.gridshed.core.premises.MeterTable;
 import io.gridshed.core.premises.PremisesSource;
@@ -41,6 +45,9 @@ final class PremisesState implements PremisesSource {
     final StoredSeries series;
     private final Supplier<ArchivedSegments> archive;
     private volatile Tables tables;
+
+    @VisibleForTesting
+    int maxIdCount = DeviceIdTable.MAX_COUNT;
 
     record Tables(MeterTable meters, ImportTable imports) {}
 
@@ -93,6 +100,14 @@ final class PremisesState implements PremisesSource {
 
     PremisesView createView(long readingsIndex) {
         return createView(readingsIndex, "", /* isCorrection= */ false);
+    }
+
+    /** @throws IllegalArgumentException if {@link #stageBatch} could overflow a table of identifiers */
+    void checkCapacity(PremisesBatch batch) {
+        checkArgument(
+                batch.getMetersCount() == 0 || tables.meters().getMaxIdCountAfter(batch.getMetersList()) <= maxIdCount,
+                "A region cannot hold more than %s meters or homes, former ones included",
+                maxIdCount);
     }
 
     void stageBatch(long logIndex, PremisesBatch batch) {

@@ -95,6 +95,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         byte[] uploadedChunks;
         try {
             uploadedChunks = validator.checkEntry(entry);
+            premises.checkCapacity(entry.getStagePremises());
         } catch (IllegalArgumentException defect) {
             return rejectEntry(index, entry, defect);
         }
@@ -242,6 +243,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         checkArgument(
                 entry.getCommandCase() != ReadingsEntry.CommandCase.COMMAND_NOT_SET, "The entry has no known command");
         validator.checkEntry(entry);
+        premises.checkCapacity(entry.getStagePremises());
     }
 
     StoredSeries getDeviceSeries() {

@@ -131,6 +131,28 @@ class PremisesStoreTest {
     }
 
     @Test
+    void refusesMetersBeyondTheCapacityOfItsTables() throws IOException {
+        Replica replica = startReplica(null);
+        replica.readings.getPremises().maxIdCount = 3;
+        var file = new Import("file", false, new HashMap<>(), new ArrayList<>());
+        IntStream.range(0, 2).forEach(seed -> addRandomBatch(file, new Random(seed)));
+        replica.service.processBatch(file.batches.get(0), /* isStored= */ true);
+
+        assertThatThrownBy(() -> replica.service.processBatch(file.batches.get(1), /* isStored= */ true))
+                .hasMessageContaining("more than 3 meters or homes");
+        // Two proposers can both pass that check.
+        replica.log
+                .appendEntry(ReadingsStateMachine.createEntry()
+                        .setStagePremises(file.batches.get(1))
+                        .build()
+                        .toByteArray())
+                .join();
+        assertThatThrownBy(() ->
+                        replica.service.appendCommit(createCommit("file", 2).build()))
+                .hasMessageContaining("lacks a batch");
+    }
+
+    @Test
     void withholdsASharedReadingFromResults() throws IOException {
         Replica replica = startReplica(null);
         var batch = PremisesBatch.newBuilder().setImportId("file");
