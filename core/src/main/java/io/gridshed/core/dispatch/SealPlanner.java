@@ -13,6 +13,9 @@ public final class SealPlanner {
 
     private static final int MAX_ENTRY_EVENT_COUNT = 100;
 
+    /** Bounds the heap of a region that always has a running event. */
+    private static final int MAX_DEFERRED_EVENT_COUNT = 4;
+
     private SealPlanner() {}
 
     public static List<String> selectEventIds(RegionState state, long nowMillis, DispatchSettings settings) {
@@ -22,17 +25,32 @@ public final class SealPlanner {
                         || Math.abs(nowMillis - gap.getEndMillis()) < ControlTiming.MAX_LEASE.toMillis())) {
             return List.of();
         }
+        List<RegionEvent> dueEvents = new ArrayList<>();
+        boolean isCommanding = false;
+        for (RegionEvent event : state.getEvents()) {
+            if (!event.isSealable()) {
+                isCommanding |= !event.selectedDevices().isEmpty();
+            } else if (!ReboundMeter.isRebounding(event, nowMillis, settings)) {
+                dueEvents.add(event);
+            }
+        }
+        // A cancel and its releases would wait for the apply thread.
+        if (isCommanding && dueEvents.stream().filter(SealPlanner::isLarge).count() <= MAX_DEFERRED_EVENT_COUNT) {
+            dueEvents.removeIf(SealPlanner::isLarge);
+        }
         List<String> eventIds = new ArrayList<>();
         long deviceCount = 0;
-        for (RegionEvent event : state.getEvents()) {
-            if (event.isSealable() && !ReboundMeter.isRebounding(event, nowMillis, settings)) {
-                eventIds.add(event.getEventId());
-                deviceCount += event.selectedDevices().getCardinality();
-                if (eventIds.size() == MAX_ENTRY_EVENT_COUNT || deviceCount >= MAX_ENTRY_DEVICE_COUNT) {
-                    break;
-                }
+        for (RegionEvent event : dueEvents) {
+            eventIds.add(event.getEventId());
+            deviceCount += event.selectedDevices().getCardinality();
+            if (eventIds.size() == MAX_ENTRY_EVENT_COUNT || deviceCount >= MAX_ENTRY_DEVICE_COUNT) {
+                break;
             }
         }
         return eventIds;
+    }
+
+    private static boolean isLarge(RegionEvent event) {
+        return event.selectedDevices().getCardinality() >= MAX_ENTRY_DEVICE_COUNT;
     }
 }
