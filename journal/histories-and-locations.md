@@ -29,7 +29,7 @@ Time decides only between histories whose positions prove nothing, and if time a
 | Control first, and void until the readings follow | By reasoning: its record takes the sequence of a missing one, which then cannot be copied back |
 | Readings first, and void until the control log has their `prerequisite_generation` | Chosen. The control log's record is the commit |
 
-By reading, one case remains: if the readings record of a completed lossy restore is itself damaged before the next snapshot, a second lossy restore falls back to the records that the first had discarded.
+The control log also [records what each restore kept](bugs/second-lossy-restore-returns-readings.md), in case the readings log's record is lost later.
 
 ## Options for the location
 

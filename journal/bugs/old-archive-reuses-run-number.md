@@ -14,4 +14,4 @@
 
 **What was rejected.** An item in the outbox would wait for the archive ahead of exemptions, and make the restore refuse. A reconciliation after every restore would break the released procedure for an ordinary loss.
 
-**What remains.** No evidence exists if every region is restored from the same old copy, or was unreachable at each lost decision.
+[A later fix](restore-without-witness-pays-twice.md) covers a restore that no region survives, and an approval that reaches none.

@@ -215,6 +215,7 @@ public final class Archiver {
                 if (isEarlierHistory(end.head())) {
                     snapshot.clearPreviousSequence();
                     head.setPosition(position)
+                            .clearRetainedPrefixes()
                             .setPrerequisiteIndex(prerequisiteIndex)
                             .setOriginSequence(end.lastSequence() == 0 ? 0 : head.getSequence());
                 } else if (position.getIndex() > head.getPosition().getIndex()) {

@@ -10,6 +10,7 @@ import io.gridshed.archive.proto.ArchivedChunk;
 import io.gridshed.archive.proto.ArchivedEntry;
 import io.gridshed.archive.proto.ArchivedFile;
 import io.gridshed.archive.proto.ArchivedSnapshot;
+import io.gridshed.archive.proto.RetainedPrefix;
 import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
@@ -20,8 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +53,7 @@ public final class LogRestorer {
     private String writer = WRITER;
     private int prerequisiteGeneration;
     private long prerequisiteIndex;
+    private int dependentGeneration;
 
     /** The arguments with which every replica of a restored log is created. */
     public record RestoredLog(long term, long lastIndex, Path snapshotDirectory) {}
@@ -120,11 +124,14 @@ public final class LogRestorer {
         }
     }
 
-    /** Makes a replay end before the first record that {@link #findFirstRecordBeyond} would name. */
-    public void discardRecordsBeyond(long prerequisiteIndex) throws IOException {
-        while (replayEnd.head().getPrerequisiteIndex() > prerequisiteIndex) {
-            discardRecordsFrom(replayEnd.head().getSequence());
-        }
+    /** As {@link #discardDamagedRecords}, and also before the first record that refers to an entry that {@code prerequisite} lacks. */
+    public void discardUnusableRecords(ArchiveHead prerequisite) throws IOException {
+        do {
+            while (refersToMissingEntries(replayEnd.head(), prerequisite)) {
+                discardRecordsFrom(replayEnd.head().getSequence());
+            }
+            discardDamagedRecords();
+        } while (refersToMissingEntries(replayEnd.head(), prerequisite));
     }
 
     public boolean isEmpty() {
@@ -145,15 +152,21 @@ public final class LogRestorer {
         return head;
     }
 
-    /** Returns the key of the first record whose entries can refer to the prerequisite log beyond {@code prerequisiteIndex}. */
-    public String findFirstRecordBeyond(long prerequisiteIndex) throws IOException {
-        long sequence = committedEnd.head().getSequence();
-        ArchiveHead head = committedEnd.head();
-        while (head.getPrerequisiteIndex() > prerequisiteIndex) {
-            sequence = head.getSequence();
-            head = archive.findHeadBefore(sequence);
+    /** Throws if a replay could refer to an entry that {@code prerequisite} lacks. */
+    public void checkPrerequisite(ArchiveHead prerequisite) throws IOException {
+        long firstSequence = 0;
+        ArchiveHead head = replayEnd.head();
+        while (refersToMissingEntries(head, prerequisite)) {
+            firstSequence = head.getSequence();
+            head = archive.findHeadBefore(firstSequence);
         }
-        return archive.formatRecordKey(sequence);
+        if (firstSequence > 0) {
+            throw new DamagedArchiveException(
+                    "The archive has control entries only up to index=%d, and its readings refer to later ones from object=%s on. If those entries are lost, restore with --accept-data-loss."
+                            .formatted(
+                                    findLastValidIndex(replayEnd.head(), prerequisite),
+                                    archive.formatRecordKey(firstSequence)));
+        }
     }
 
     /** Makes {@link #startGeneration} record that its snapshot is that of a backup. */
@@ -165,6 +178,7 @@ public final class LogRestorer {
     public void deferCommit(LogRestorer prerequisite, long lastIndex) {
         prerequisiteIndex = lastIndex;
         prerequisiteGeneration = prerequisite.getNextGeneration();
+        prerequisite.dependentGeneration = getNextGeneration();
     }
 
     /** Reads and authenticates every object that a restore needs. */
@@ -206,6 +220,7 @@ public final class LogRestorer {
                 .setGeneration(getNextGeneration())
                 .setPosition(LogTail.createPosition(lastIndex))
                 .setPrerequisiteIndex(prerequisiteIndex)
+                .addAllRetainedPrefixes(listRetainedPrefixes())
                 .setTimeMillis(nowMillis)
                 .setSnapshotMillis(nowMillis)
                 .setWriter(writer);
@@ -221,6 +236,34 @@ public final class LogRestorer {
         }
         RecordingStateMachine.writePositionFile(directory, LogTail.createSnapshot(lastIndex));
         return new RestoredLog(LogArchive.computeFirstTerm(record.getHead().getGeneration()), lastIndex, directory);
+    }
+
+    private static boolean refersToMissingEntries(ArchiveHead head, ArchiveHead prerequisite) {
+        return head.getPrerequisiteIndex() > findLastValidIndex(head, prerequisite);
+    }
+
+    /** Returns the last index at which {@code prerequisite} still has the entry that the writer of {@code head} knew. */
+    private static long findLastValidIndex(ArchiveHead head, ArchiveHead prerequisite) {
+        return prerequisite.getRetainedPrefixesList().stream()
+                .filter(prefix -> head.getGeneration() < prefix.getReadingsGeneration())
+                .mapToLong(RetainedPrefix::getLastIndex)
+                .reduce(prerequisite.getPosition().getIndex(), Math::min);
+    }
+
+    /** A dependent log whose last records are missing repeats their generations, to which no earlier prefix applies. */
+    private List<RetainedPrefix> listRetainedPrefixes() {
+        if (dependentGeneration == 0) {
+            return List.of();
+        }
+        RetainedPrefix retained = RetainedPrefix.newBuilder()
+                .setLastIndex(hasReplayed ? replayEnd.head().getPosition().getIndex() : 0)
+                .setReadingsGeneration(dependentGeneration)
+                .build();
+        return Stream.concat(replayEnd.head().getRetainedPrefixesList().stream(), Stream.of(retained))
+                .map(prefix -> prefix.toBuilder()
+                        .setReadingsGeneration(Math.min(prefix.getReadingsGeneration(), dependentGeneration))
+                        .build())
+                .toList();
     }
 
     private int getNextGeneration() {

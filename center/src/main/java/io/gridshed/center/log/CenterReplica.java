@@ -35,8 +35,8 @@ public final class CenterReplica {
     private final LargeRequestGate largeRequests = new LargeRequestGate();
     private volatile List<String> regions;
     private volatile boolean isLeader;
-    private volatile BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<?>> decisionProtector =
-            (decision, _) -> CompletableFuture.completedFuture(decision);
+    private volatile BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<Boolean>> decisionProtector =
+            (_, _) -> CompletableFuture.completedFuture(true);
 
     private CenterReplica(
             CenterStateMachine stateMachine, ReplicatedLog log, TimeSource timeSource, List<String> regions) {
@@ -119,13 +119,13 @@ public final class CenterReplica {
         return log.conflictsWithArchive();
     }
 
-    /** Starts making {@code decision} survive the loss of the center, and returns a future that completes within a second, also if nothing can. */
-    public CompletableFuture<?> protectDecision(Decision decision) {
+    /** Starts making {@code decision} survive the loss of the center, and returns whether that has succeeded within a short timeout. */
+    public CompletableFuture<Boolean> protectDecision(Decision decision) {
         return protectDecision(decision, _ -> true);
     }
 
     /** @param regionFilter selects the regions that may get a copy */
-    public CompletableFuture<?> protectDecision(Decision decision, Predicate<String> regionFilter) {
+    public CompletableFuture<Boolean> protectDecision(Decision decision, Predicate<String> regionFilter) {
         return decisionProtector.apply(
                 DecisionCopy.newBuilder().setDecision(decision).build(), regionFilter);
     }
@@ -135,7 +135,8 @@ public final class CenterReplica {
         return decisionProtector.apply(copy, _ -> true);
     }
 
-    public void setDecisionProtector(BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<?>> protector) {
+    public void setDecisionProtector(
+            BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<Boolean>> protector) {
         decisionProtector = protector;
     }
 

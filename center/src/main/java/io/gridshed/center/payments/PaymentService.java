@@ -28,6 +28,7 @@ import io.gridshed.core.payments.proto.RunPeriod;
 import io.gridshed.core.payments.proto.RunState;
 import io.gridshed.core.verification.MeterSource;
 import io.gridshed.replication.ArchiveScope;
+import io.gridshed.replication.LogUnavailableException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -93,11 +94,14 @@ public final class PaymentService {
                 request.recheckFrom(), Instant.ofEpochMilli(endMillis).minus(DEFAULT_RECHECK_PERIOD));
         RunPeriod.Builder period =
                 RunPeriod.newBuilder().setEndMillis(endMillis).setRecheckStartMillis(recheckStart.toEpochMilli());
-        return reportRun(commitRequest(
+        Decision decision = commitRequest(
                 caller,
                 "start_payment_run",
                 request,
-                PaymentRequest.newBuilder().setStartRun(period)));
+                PaymentRequest.newBuilder().setStartRun(period));
+        PaymentRun run = getRun(decision.getPaymentRunNumber());
+        var _ = replica.protectDecision(decision);
+        return run;
     }
 
     public PaymentRun approveRun(Caller caller, long runNumber) {
@@ -105,11 +109,15 @@ public final class PaymentService {
     }
 
     PaymentRun approveRun(Caller caller, long runNumber, LostRuns lostRuns) {
-        return reportRun(commitRequest(
+        Decision decision = runner.commitRequest(
                 caller,
                 "approve_payment_run",
                 lostRuns == LostRuns.LOST_RUNS_UNSTATED ? runNumber : List.of(runNumber, lostRuns),
-                PaymentRequest.newBuilder().setApproveRunNumber(runNumber).setLostRuns(lostRuns)));
+                operation -> {
+                    storeApprovalEvidence(caller, runNumber);
+                    operation.getPaymentBuilder().setApproveRunNumber(runNumber).setLostRuns(lostRuns);
+                });
+        return getRun(decision.getPaymentRunNumber());
     }
 
     public PaymentRun getRun(long runNumber) {
@@ -174,11 +182,25 @@ public final class PaymentService {
                 newestRunApprovedAt);
     }
 
-    /** Returns the run of {@code decision}, which the archive has before any cell gets its copy. */
-    private PaymentRun reportRun(Decision decision) {
-        PaymentRun run = getRun(decision.getPaymentRunNumber());
-        replica.protectDecision(decision).join();
-        return run;
+    /** Precedes the approval of a run that can have lines, so that a restore from an old copy of the archive notices its loss. */
+    private void storeApprovalEvidence(Caller caller, long runNumber) {
+        boolean canPay = readLedger(ledger -> ledger.findRun(runNumber))
+                .filter(run -> run.getState() == RunState.RUN_STATE_RUNNING
+                        || (run.getState() == RunState.RUN_STATE_READY
+                                && run.getTotals().getLineCount() > 0))
+                .isPresent();
+        if (!canPay) {
+            return;
+        }
+        // Evidence of an approval that an outage of the archive prevents would cause a needless reconciliation.
+        replica.awaitArchived(ArchiveScope.NEW_WRITE);
+        Decision evidence = Decision.newBuilder()
+                .setRequestId(caller.requestId())
+                .setPaymentRunNumber(runNumber)
+                .build();
+        if (!replica.protectDecision(evidence).join()) {
+            throw new LogUnavailableException("No region has stored the evidence of the approval of run=" + runNumber);
+        }
     }
 
     private RunExport openExport(long runNumber, Set<PaymentRun.State> allowedStates) {

@@ -9,24 +9,29 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. One on a payment run goes to both. */
+/** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. One on a payment run always goes to the cells. */
 record DecisionProtector(CenterReplica replica, RegionLinks links) {
     /** Together below the delay after which the CLI repeats a request at another node. */
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofMillis(150);
 
     private static final Duration COPY_TIMEOUT = Duration.ofMillis(400);
 
-    CompletableFuture<?> protectDecision(DecisionCopy decision, Predicate<String> regionFilter) {
-        return CompletableFuture.runAsync(() -> awaitProtection(decision, regionFilter), Thread::startVirtualThread);
+    /** Outlasts an election in a cell. */
+    private static final Duration PAYMENT_COPY_TIMEOUT = Duration.ofSeconds(4);
+
+    /** The result is whether another site has the decision. */
+    CompletableFuture<Boolean> protectDecision(DecisionCopy decision, Predicate<String> regionFilter) {
+        return CompletableFuture.supplyAsync(() -> awaitProtection(decision, regionFilter), Thread::startVirtualThread);
     }
 
-    private void awaitProtection(DecisionCopy decision, Predicate<String> regionFilter) {
+    private boolean awaitProtection(DecisionCopy decision, Predicate<String> regionFilter) {
         var stored = new Signal(replica.getWaiter());
+        boolean isPaymentEvidence = DecisionCopies.isPaymentEvidence(decision.getDecision());
         try {
-            if (!DecisionCopies.isPaymentEvidence(decision.getDecision())) {
+            if (!isPaymentEvidence) {
                 var _ = replica.awaitArchivedAsync(ArchiveScope.APPLIED_ENTRIES).thenRun(stored::notifyWaiter);
                 if (stored.awaitNotification(ARCHIVE_TIMEOUT)) {
-                    return;
+                    return true;
                 }
             }
             for (RegionLink link : links.listLinks()) {
@@ -38,9 +43,10 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
                         .thenAccept(result -> RejectedChangeException.checkAccepted(link.getRegion(), result))
                         .thenRun(stored::notifyWaiter);
             }
-            stored.awaitNotification(COPY_TIMEOUT);
+            return stored.awaitNotification(isPaymentEvidence ? PAYMENT_COPY_TIMEOUT : COPY_TIMEOUT);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+            return false;
         }
     }
 }

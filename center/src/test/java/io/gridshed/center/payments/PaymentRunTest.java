@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,27 @@ class PaymentRunTest {
                         "$1.00 for taking part. $0.67 for 1.333 kWh at $0.50 per kWh: the home measured 2.000 kWh, and all homes'"
                                 + " reductions of 3.000 kWh are scaled to the verified 2.000 kWh (final result, version 1).");
         assertThat(center.completeAndApproveRun(END_DAY).lineCount()).isZero();
+    }
+
+    @Test
+    void approvesARunOnlyOnceARegionHasEvidenceOfTheApproval() throws IOException {
+        center.setRate("default", 0, "1", "0", "0");
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "a1 a 1000");
+        long runNumber = center.startRun(END_DAY);
+        center.processRuns();
+        var caller = LedgerFixture.createCaller();
+        center.replica.setDecisionProtector((_, _) -> CompletableFuture.completedFuture(false));
+
+        assertThatThrownBy(() -> center.payments.approveRun(caller, runNumber)).hasMessageContaining("No region");
+        assertThatThrownBy(() -> center.readBilling(center.payments.getRun(runNumber)))
+                .hasMessageContaining("state=ready");
+
+        center.replica.setDecisionProtector((copy, _) -> CompletableFuture.completedFuture(
+                copy.getDecision().getRequestId().equals(caller.requestId())
+                        && copy.getDecision().getPaymentRunNumber() == runNumber));
+        assertThat(center.readBilling(center.payments.approveRun(caller, runNumber)))
+                .containsExactly(",a,default,100");
     }
 
     @Test

@@ -64,24 +64,13 @@ final class ArchiveSource implements RestoreSource {
         return new ArchiveSource(acceptsDataLoss, warnings);
     }
 
-    /** Throws unless the archived readings refer only to control entries up to {@code control}. */
-    static void checkPrerequisite(String site, ArchiveHead control, LogRestorer readings) throws IOException {
-        long controlIndex = control.getPosition().getIndex();
-        if (readings.getHead().getPrerequisiteIndex() > controlIndex) {
-            throw new DamagedArchiveException(
-                    "The archive of site=%s has control entries only up to index=%d, and its readings refer to later ones from object=%s on. If those entries are lost, restore with --accept-data-loss."
-                            .formatted(site, controlIndex, readings.findFirstRecordBeyond(controlIndex)));
-        }
-    }
-
     @Override
     public void checkLog(String site, LogKind log, LogRestorer archive) throws IOException {
         ArchiveHead control = controlHeads.getOrDefault(site, ArchiveHead.getDefaultInstance());
         if (acceptsDataLoss) {
-            archive.discardRecordsBeyond(control.getPosition().getIndex());
-            archive.discardDamagedRecords();
+            archive.discardUnusableRecords(control);
         }
-        checkPrerequisite(site, control, archive);
+        archive.checkPrerequisite(control);
         if (log == LogKind.CONTROL) {
             controlHeads.put(site, archive.getHead());
         }

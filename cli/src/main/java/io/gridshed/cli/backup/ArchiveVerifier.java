@@ -36,7 +36,7 @@ record ArchiveVerifier(OldReadingsArchive location) {
     private void verifyReadings(String region) throws IOException {
         // A running site has archived the control entries before the readings that refer to them.
         LogRestorer readings = openLog(region, LogKind.READINGS);
-        ArchiveSource.checkPrerequisite(region, openLog(region, LogKind.CONTROL).getHead(), readings);
+        readings.checkPrerequisite(openLog(region, LogKind.CONTROL).getHead());
         OldReadings oldReadings = location.listOldReadings(region);
         List<String> defects = location.repairFiles(region, oldReadings, OldReadingsArchive.NO_SOURCE);
         if (!defects.isEmpty()) {

@@ -105,7 +105,6 @@ public final class BackupCommand {
             sites.addAll(emptyRegions);
             Checks.checkInput(sites.containsAll(allSites), "A backup restores only sites=" + allSites + " together");
             progress.println("Every change after " + backup.manifest().startedAt() + " is lost");
-            progress.println("The next payment run needs 'gridshed payment reconcile'");
             emptyRegions.forEach(
                     region -> progress.println("The backup lacks region=" + region + ", which starts empty"));
         }

@@ -236,6 +236,9 @@ final class SiteRestorer {
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
+        if (center.readState(state -> state.getLedger().needsReconciliation())) {
+            progress.println("The next payment run needs 'gridshed payment reconcile'");
+        }
         stageLog(ClusterConfig.CENTER, LogKind.CENTER, lastIndex, center);
     }
 

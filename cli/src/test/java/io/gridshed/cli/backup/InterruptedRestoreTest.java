@@ -1,9 +1,11 @@
 package io.gridshed.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.archive.DirectoryStore;
+import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.client.config.ClusterDirectory;
@@ -152,6 +154,36 @@ class InterruptedRestoreTest {
                     .as("write_count=%d", writeCount)
                     .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MISSING_CONTROL_TAIL", "CORRUPT_CONTROL_RECORDS"})
+    void returnsNoDiscardedReadingAfterTheLossOfTheRecordThatDiscardedIt(Damage damage) throws Exception {
+        resetArchive(damage);
+        // Each restore takes an index, as the restored cell's entries would, until the discarded indexes exist again.
+        long discardedIndex = openLog(new DirectoryStore(intactArchive), LogKind.READINGS)
+                .getHead()
+                .getPrerequisiteIndex();
+        String lastName = store.listNames(READINGS_RECORDS, "").getLast();
+        do {
+            assertThat(restoreRegion(/* acceptsDataLoss= */ true).hasReading()).isFalse();
+            DurableFiles.deleteTree(cluster.getNodeDirectory("north-1"));
+        } while (openLog(store, LogKind.CONTROL).getHead().getPosition().getIndex() < discardedIndex);
+        List<String> restoreKeys = listKeys(READINGS_RECORDS, lastName);
+
+        for (String key : restoreKeys) {
+            store.deleteObject(key);
+        }
+        assertThatThrownBy(() -> restoreRegion(/* acceptsDataLoss= */ false))
+                .hasMessageContaining("--accept-data-loss");
+        for (String key : restoreKeys) {
+            store.createObject(key, new byte[100]);
+        }
+        assertThat(restoreRegion(/* acceptsDataLoss= */ true).hasReading()).isFalse();
+    }
+
+    private LogRestorer openLog(ObjectStore source, LogKind log) throws IOException {
+        return new ClusterArchive(source, cluster.readConfig(), cluster.getSecrets()).openRestorer("north", log);
     }
 
     /** Returns false if the restore needs no more than {@code writeCount} writes. */

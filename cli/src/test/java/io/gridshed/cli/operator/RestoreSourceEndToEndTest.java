@@ -108,6 +108,31 @@ class RestoreSourceEndToEndTest {
         checkLostRunIsOffset();
     }
 
+    @Test
+    void paysNoRunAgainAfterEverySiteIsRestoredFromAnOldCopy() throws IOException {
+        awaitArchive();
+        cluster.stopSite("center");
+        cluster.stopSite("north");
+        Path oldCopy = directory.resolve("old-copy");
+        DurableFiles.linkTree(archive, oldCopy);
+        cluster.startSite("center");
+        cluster.startSite("north");
+        awaitNorthState("ready");
+        runCommand("payment run");
+        runCommand("payment approve 1");
+        eraseSite("center");
+        eraseSite("north");
+        DurableFiles.deleteTree(archive);
+        Files.move(oldCopy, archive);
+
+        String messages = runCommand("archive restore --site center,north");
+
+        cluster.startSite("center");
+        rebuildNorth();
+        checkLostRunIsOffset();
+        assertThat(messages).contains("payment reconcile");
+    }
+
     private void checkLostRunIsOffset() throws IOException {
         Path export = Files.writeString(
                 directory.resolve("run-1.csv"),

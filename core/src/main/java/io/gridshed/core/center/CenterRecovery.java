@@ -76,8 +76,12 @@ public final class CenterRecovery {
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
         inputs.cells().keySet().forEach(this::fenceCell);
-        if (inputs.isBackup() || inputs.hasLostRecords() || hasLostPaymentDecision) {
+        boolean isIncomplete = inputs.isBackup() || inputs.hasLostRecords() || hasLostPaymentDecision;
+        if (isIncomplete) {
             skipResultVersions();
+        }
+        // Only a surviving cell can tell an old copy of the archive from the current one.
+        if (isIncomplete || inputs.cells().keySet().stream().allMatch(this::wasCellLost)) {
             center.getLedger().recordLostRuns(PRINCIPAL, inputs.nowMillis());
         }
         if (inputs.isDrill()) {
@@ -130,14 +134,18 @@ public final class CenterRecovery {
     private void fenceCell(String region) {
         CellTable cells = center.getCells();
         CellRecord.Builder cell = cells.getCell(region).toBuilder().setRestoreEpoch(cells.drawEpoch());
-        if (inputs.lostSites().contains(region)
-                || !requireNonNull(inputs.cells().get(region))
-                        .getHeader()
-                        .getCellId()
-                        .equals(cell.getCellId())) {
+        if (wasCellLost(region)) {
             cell.setWasLostWithCenter(true);
         }
         cells.putCell(cell.build());
+    }
+
+    private boolean wasCellLost(String region) {
+        return inputs.lostSites().contains(region)
+                || !requireNonNull(inputs.cells().get(region))
+                        .getHeader()
+                        .getCellId()
+                        .equals(center.getCells().getCell(region).getCellId());
     }
 
     private void mergeSets() {

@@ -47,7 +47,7 @@ public final class DecisionCopies {
                 .build();
     }
 
-    /** Returns whether the cells get {@code decision} once it is archived, as evidence against an old copy of the archive. */
+    /** Returns whether the cells get {@code decision} as evidence against an old copy of the archive. */
     public static boolean isPaymentEvidence(Decision decision) {
         return decision.getPaymentRunNumber() > 0;
     }

@@ -86,6 +86,13 @@ public final class PaymentLedger {
         return runs.findLastRecord();
     }
 
+    /** Returns whether billing may have runs that this ledger lacks. */
+    public boolean needsReconciliation() {
+        return findNewestRun()
+                .filter(run -> run.getFollowsLostRuns() && run.getState() != RunState.RUN_STATE_APPROVED)
+                .isPresent();
+    }
+
     /** Streams the runs below {@code beforeNumber}, newest first. */
     public Stream<RunRecord> streamRuns(long beforeNumber) {
         return runs.streamDescending(RecordKey.MIN, RecordKey.fromNumbers(beforeNumber));
@@ -212,14 +219,11 @@ public final class PaymentLedger {
     }
 
     private Decision startRun(RunPeriod period, String principal, long nowMillis) {
-        Optional<RunRecord> newest = findNewestRun();
         supersedeNewestRun();
-        long runNumber = newest.map(RunRecord::getRunNumber).orElse(0L) + 1;
+        long runNumber = findNewestRun().map(RunRecord::getRunNumber).orElse(0L) + 1;
         putRun(RunRecord.newBuilder()
                 .setRunNumber(runNumber)
-                .setFollowsLostRuns(
-                        newest.filter(run -> run.getFollowsLostRuns() && run.getState() != RunState.RUN_STATE_APPROVED)
-                                .isPresent())
+                .setFollowsLostRuns(needsReconciliation())
                 .setPeriod(period)
                 .setRequester(principal)
                 .setRequestedMillis(nowMillis));
