@@ -23,4 +23,6 @@ None measured.
 
 ## Tests
 
-`StrayQuotesTest` now also writes `, ` and `; `, and failed before the fix, as did `ProtectiveImportTest.takesAQuotedCommaOfTheHeaderForPunctuation`. `acceptsAnEndedRowWithAQuotedNameAndEmptyValues` is expected to fail.
+`StrayQuotesTest` now also writes `, ` and `; `, and failed before the fix, as did `ProtectiveImportTest.takesAQuotedCommaOfTheHeaderForPunctuation`. `acceptsAnEndedRowWithAQuotedNameAndEmptyValues` was expected to fail.
+
+This rule was [replaced](ambiguous-row-of-a-medical-list.md).

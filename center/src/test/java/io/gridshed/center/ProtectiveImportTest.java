@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.client.csv.ColumnMapping;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.Exemption;
@@ -32,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of devices and medical lists that depend on the registry's state, and could drop a protection. */
 class ProtectiveImportTest {
@@ -99,13 +97,44 @@ class ProtectiveImportTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Name,home_id,Account\n\"SMITH,h1\",4711,\n",
+                "Name,home_id,Account\n\"Doe, h1\", 4711, \n",
+                "Name,home_id,Account\n\"Doe, H1\",4711,\n",
+                "Name,Phone,home_id,Account\n\"Doe, 555\",h1,h2,\n",
+                "home_id,Name,Equipment,until,Certified\nh1,\"Doe,Ventilator\",,2020-06-30,\n"
+            })
+    void protectsAnEnrolledHomeThatARowNamesWithoutItsQuotes(String list) throws IOException {
+        ExemptionImportReport report = importExemptions(services, list);
+
+        assertThat(report.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(report.ambiguousLines()).containsExactly(2L);
+        assertThat(cluster.north.isExempt("d1")).isTrue();
+        assertThat(importExemptions(services, list).newCount()).isZero();
+    }
+
     @Test
-    void acceptsAQuotedSeparatorUnlessItsOtherReadingNamesAnEnrolledHome() throws IOException {
-        assertThat(importExemptions(services, "Name,home_id,Account\n\"SMITH,JOHN\",h7,\n")
-                        .newCount())
-                .isEqualTo(1);
-        assertThatThrownBy(() -> importExemptions(services, "Name,home_id,Account\n\"SMITH,h1\",4711,\n"))
-                .hasMessageContainingAll("line 2", "'h1'", "stray");
+    void protectsAHomeInStrayQuotesThatIsEnrolledLater() throws IOException {
+        importExemptions(services, "Name,home_id,Account\nRoe,1001,2001\n\"Doe, 1002\",2002,\n");
+
+        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,1002");
+
+        assertThat(cluster.north.isExempt("d2")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Name,home_id,Account\n\"SMITH,JOHN\",h7,\n\"Doe, John\",h8,\n",
+                "Name,Account,home_id,Notes\n\"SMITH,JOHN\",2001,1001,\n\"Doe, John\",2002,1002,\n"
+            })
+    void exemptsNoNameOrAccountBesideAQuotedSeparator(String list) throws IOException {
+        ExemptionImportReport report = importExemptions(services, list);
+
+        assertThat(report.newCount()).isEqualTo(2);
+        assertThat(report.ambiguousLines()).isEmpty();
     }
 
     @ParameterizedTest
@@ -117,22 +146,11 @@ class ProtectiveImportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The row is also one with stray quotes and no end",
-            withExceptions = InvalidInputException.class)
     void acceptsAnEndedRowWithAQuotedNameAndEmptyValues() throws IOException {
         String list =
                 "home_id,Name,Phone,until,Notes\nh1,\"DOE,JOHN\",,2020-06-30,\nh2,\"ROE,JANE\",555-0100,2091-06-30,\n";
 
         assertThat(importExemptions(services, list).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
-    }
-
-    @Test
-    void refusesARowWhoseQuotesMayMoveAPastDateIntoItsEnd() {
-        String list = "home_id,Name,Equipment,until,Certified\nh2,Roe,CPAP,,\nh1,\"Doe,Ventilator\",,2020-06-30,\n";
-
-        assertThatThrownBy(() -> importExemptions(services, list))
-                .hasMessageContainingAll("line 3", "'h1'", "for longer");
     }
 
     @Test

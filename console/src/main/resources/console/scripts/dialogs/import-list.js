@@ -5,7 +5,7 @@ import { formatNumber } from "../core/format.js";
 import { LIVE_INTERVAL_MILLIS } from "../core/resource.js";
 import { renderCallout, renderProperties } from "../views/components.js";
 import { renderField, renderSelect } from "../views/forms.js";
-import { countUnprotectedLines, renderUnprotectedLines } from "../views/import-warning.js";
+import { countUnprotectedLines, renderAmbiguousLines, renderUnprotectedLines } from "../views/import-warning.js";
 import { openFormDialog } from "./dialog.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -97,6 +97,7 @@ function openReview(context, path, file, check, onBack) {
           ["Ignored columns", check.ignored_columns.join(", ")],
         ]),
         renderUnprotectedLines(file.name, check),
+        renderAmbiguousLines(check),
       ),
     onSubmit: async () => {
       /** @type {Api.ExemptionImportReport} */

@@ -1,4 +1,4 @@
-/** @file The lines of a medical list that protect nobody. */
+/** @file The lines of a medical list that protect nobody, or more than they may mean. */
 
 import { html } from "../core/dom.js";
 import { formatNumber } from "../core/format.js";
@@ -24,6 +24,21 @@ export function renderUnprotectedLines(fileName, report, onDismiss) {
       renderLines("Not enrolled, so exempt only once enrolled under that exact ID", report.unenrolled_lines),
       renderLines("Skipped as expired", report.expired_lines),
       onDismiss && renderButton("Dismiss", onDismiss, "small"),
+    ])
+  );
+}
+
+/**
+ * Lists the lines that have a further exemption for another reading, or returns false if there is none.
+ *
+ * @param {Api.ExemptionImportReport} report
+ */
+export function renderAmbiguousLines(report) {
+  return (
+    report.ambiguous_lines.length > 0 &&
+    renderCallout("warning", [
+      html.strong("Double quotes may join two values. Each such line also exempts what it names without them."),
+      renderLines("Read in both ways", report.ambiguous_lines),
     ])
   );
 }

@@ -1,9 +1,9 @@
 package io.gridshed.center.service;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.DateFormat;
@@ -29,9 +29,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a medical list: in each row a home, a device or both, and optionally a reason and an end. */
+/**
+ * Reads a medical list: in each row a home, a device or both, and optionally a reason and an end. A row that is also valid without the
+ * quotes of a cell protects what it names in each of these readings.
+ */
 final class ExemptionFileParser {
     static final List<String> REQUIRED_COLUMNS = List.of("home_id or device_id");
+
+    /** It has no line number, so that a later version of the list repeats the exemption. */
+    static final String OTHER_READING_REASON = "A row of a medical list, as read without its double quotes";
 
     private static final int MAX_ROW_COUNT = 500_000;
     private static final Pattern NO_END =
@@ -47,9 +53,13 @@ final class ExemptionFileParser {
     private final SpellingCheck deviceSpellings;
     private final SpellingCheck homeSpellings;
 
-    record Row(long lineNumber, ExemptionRequest request) {}
+    /** @param readingIndex 0 for the row as it is quoted, and otherwise unique in its line */
+    record Row(long lineNumber, int readingIndex, ExemptionRequest request) {}
 
     private record TextRow(long lineNumber, String deviceId, String homeId, String reason, String end) {}
+
+    /** A row without the quotes of one cell. Each flag is set if the quoted row has that identifier as a whole cell. */
+    private record OtherReading(TextRow row, boolean isDeviceWholeCell, boolean isHomeWholeCell) {}
 
     /** @param zones the regions' time zones; an end without a UTC offset is taken in the one where it comes last */
     ExemptionFileParser(CsvReader reader, List<ZoneId> zones, Instant now) {
@@ -69,20 +79,14 @@ final class ExemptionFileParser {
 
     List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions) throws IOException {
         List<TextRow> rows = new ArrayList<>();
-        ListMultimap<Long, TextRow> otherReadingsByLine = ArrayListMultimap.create();
+        SetMultimap<Long, OtherReading> otherReadingsByLine = LinkedHashMultimap.create();
         while (reader.nextRow()) {
             if (rows.size() == MAX_ROW_COUNT) {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
             rows.add(readRow());
-            reader.forEachOtherReading(() -> otherReadingsByLine.put(
-                    reader.getLineNumber(),
-                    new TextRow(
-                            reader.getLineNumber(),
-                            deviceIds.getRawText(),
-                            homeIds.getRawText(),
-                            "",
-                            ends.getRawText())));
+            reader.forEachOtherReading(
+                    cells -> otherReadingsByLine.put(reader.getLineNumber(), readOtherReading(cells)));
         }
         if (rows.isEmpty()) {
             throw reader.createError("no home or device follows the header");
@@ -97,20 +101,33 @@ final class ExemptionFileParser {
         DateFormat format = dateFormat == null
                 ? DateFormat.inferFormat(Lists.transform(rows, TextRow::end)).orElse(null)
                 : dateFormat;
-        for (TextRow row : rows) {
-            otherReadingsByLine
-                    .get(row.lineNumber())
-                    .forEach(other -> checkOtherReading(row, other, format, directory));
-        }
+        var devices = new CandidateIdFilter(
+                Lists.transform(rows, TextRow::deviceId),
+                id -> directory.hasEnrolledDevice(List.of(), directory.listDeviceSpellings(List.of(id))));
+        var homes = new CandidateIdFilter(
+                Lists.transform(rows, TextRow::homeId),
+                id -> directory.hasEnrolledDevice(directory.listHomeSpellings(List.of(id)), List.of()));
         Map<String, Optional<Instant>> endsByText = new HashMap<>();
-        return rows.stream()
-                .map(row -> createRow(
-                        row,
-                        directory,
-                        endsByText
-                                .computeIfAbsent(row.end(), _ -> parseEnd(row, format))
-                                .orElse(null)))
-                .toList();
+        List<Row> parsedRows = new ArrayList<>();
+        for (TextRow row : rows) {
+            Optional<Instant> end = endsByText.computeIfAbsent(row.end(), _ -> parseEnd(row, format));
+            parsedRows.add(createRow(row, 0, directory, end.orElse(null)));
+            int readingIndex = 0;
+            for (OtherReading other : otherReadingsByLine.get(row.lineNumber())) {
+                readingIndex++;
+                if (isInForce(other.row(), format)) {
+                    TextRow addition = selectAddedIds(row, isInForce(row, format), other, devices, homes);
+                    if (!(addition.deviceId() + addition.homeId()).isEmpty()) {
+                        parsedRows.add(createRow(
+                                addition,
+                                readingIndex,
+                                directory,
+                                parseEnd(addition, format).orElse(null)));
+                    }
+                }
+            }
+        }
+        return parsedRows;
     }
 
     /** Call it after {@link #parseRows}. */
@@ -134,28 +151,45 @@ final class ExemptionFileParser {
                 ends.getOptionalText());
     }
 
-    /** Throws if {@code row} is also valid as {@code other}, which protects another enrolled home or device, or one whose end has passed in {@code row}. */
-    private void checkOtherReading(TextRow row, TextRow other, @Nullable DateFormat format, DeviceDirectory directory) {
-        Instant end = parseEnd(row, format).orElse(Instant.MAX);
-        boolean isLonger;
+    private OtherReading readOtherReading(List<String> quotedCells) {
+        String deviceId = deviceIds.getRawText();
+        String homeId = homeIds.getRawText();
+        return new OtherReading(
+                new TextRow(
+                        reader.getLineNumber(),
+                        deviceId,
+                        Checks.normalizeName(homeId),
+                        OTHER_READING_REASON,
+                        ends.getRawText()),
+                quotedCells.contains(deviceId),
+                quotedCells.contains(homeId));
+    }
+
+    /** Returns {@code other} with only those identifiers that {@code row} leaves unprotected. */
+    private static TextRow selectAddedIds(
+            TextRow row, boolean isRowInForce, OtherReading other, CandidateIdFilter devices, CandidateIdFilter homes) {
+        String deviceId = other.row().deviceId();
+        String homeId = other.row().homeId();
+        boolean addsDevice = deviceId.equals(row.deviceId())
+                ? !isRowInForce
+                : devices.mayBeIdentifier(deviceId, row.deviceId(), other.isDeviceWholeCell());
+        boolean addsHome = homeId.equals(row.homeId())
+                ? !isRowInForce
+                : homes.mayBeIdentifier(homeId, row.homeId(), other.isHomeWholeCell());
+        return new TextRow(
+                row.lineNumber(),
+                addsDevice ? deviceId : "",
+                addsHome ? homeId : "",
+                other.row().reason(),
+                other.row().end());
+    }
+
+    /** With an invalid end, {@code row} cannot be what the source wrote. */
+    private boolean isInForce(TextRow row, @Nullable DateFormat format) {
         try {
-            isLonger = parseEnd(other, format).orElse(Instant.MAX).isAfter(now) && !end.isAfter(now);
+            return parseEnd(row, format).orElse(Instant.MAX).isAfter(now);
         } catch (InvalidInputException _) {
-            // With an invalid end, other cannot be what the source wrote.
-            return;
-        }
-        boolean missesHome = (isLonger || !other.homeId().equals(row.homeId()))
-                && directory.hasEnrolledDevice(List.of(other.homeId()), List.of());
-        boolean missesDevice = (isLonger || !other.deviceId().equals(row.deviceId()))
-                && directory.hasEnrolledDevice(List.of(), List.of(other.deviceId()));
-        if (missesHome || missesDevice) {
-            throw reader.createError(
-                    row.lineNumber(),
-                    "double quotes may join two values: without them, the row protects the enrolled %s='%s'%s. Remove the stray quotes, or the separator between them"
-                            .formatted(
-                                    missesHome ? "home_id" : "device_id",
-                                    missesHome ? other.homeId() : other.deviceId(),
-                                    isLonger ? " for longer" : ""));
+            return false;
         }
     }
 
@@ -185,10 +219,11 @@ final class ExemptionFileParser {
                 : addSpellings.apply(List.of(id));
     }
 
-    private Row createRow(TextRow row, DeviceDirectory directory, @Nullable Instant end) {
+    private Row createRow(TextRow row, int readingIndex, DeviceDirectory directory, @Nullable Instant end) {
         try {
             return new Row(
                     row.lineNumber(),
+                    readingIndex,
                     new ExemptionRequest(
                             ExemptionKind.EXEMPTION,
                             listIds("device_id", row.deviceId(), directory::listDeviceSpellings),

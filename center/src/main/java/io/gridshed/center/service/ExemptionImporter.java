@@ -52,8 +52,8 @@ public final class ExemptionImporter {
 
     private static final int ROWS_PER_PROGRESS_REPORT = 2000;
 
-    /** Two lists of this many line numbers fit a log entry. */
-    private static final int MAX_LOGGED_LINE_COUNT = 150_000;
+    /** Three lists of this many line numbers fit a log entry. */
+    private static final int MAX_LOGGED_LINE_COUNT = 100_000;
 
     private final Supplier<List<ZoneId>> listZones;
 
@@ -116,7 +116,8 @@ public final class ExemptionImporter {
         /** The regions of the skipped rows. An earlier change there may be what puts a device under their exemptions. */
         private final Set<String> skippedRowRegions = new TreeSet<>();
 
-        private final List<Long> expiredLines = new ArrayList<>();
+        private final Set<Long> expiredLines = new TreeSet<>();
+        private final Set<Long> ambiguousLines = new TreeSet<>();
         private final List<Long> unenrolledLines = new ArrayList<>();
         private final RoaringBitmap devices = new RoaringBitmap();
         private int unchangedCount;
@@ -146,7 +147,9 @@ public final class ExemptionImporter {
                     expiredLines.add(row.lineNumber());
                     continue;
                 }
-                if ((!request.homeIds().isEmpty() && !directory.hasEnrolledDevice(request.homeIds(), List.of()))
+                if (row.readingIndex() > 0) {
+                    ambiguousLines.add(row.lineNumber());
+                } else if ((!request.homeIds().isEmpty() && !directory.hasEnrolledDevice(request.homeIds(), List.of()))
                         || (!request.deviceIds().isEmpty()
                                 && !directory.hasEnrolledDevice(List.of(), request.deviceIds()))) {
                     unenrolledLines.add(row.lineNumber());
@@ -216,7 +219,9 @@ public final class ExemptionImporter {
         private String commitRow(ExemptionFileParser.Row row) {
             ExemptionRequest request = row.request();
             var caller = new Caller(
-                    options.caller().principal(), options.caller().requestId() + " line " + row.lineNumber());
+                    options.caller().principal(),
+                    options.caller().requestId() + " line " + row.lineNumber()
+                            + (row.readingIndex() == 0 ? "" : " reading " + row.readingIndex()));
             Restriction restriction = createRestriction(
                     caller.requestId() + " "
                             + replica.readState(state -> state.getOutbox().getLastSequence()),
@@ -242,6 +247,7 @@ public final class ExemptionImporter {
                     committedCount,
                     expiredLines.stream().limit(maxLineCount).toList(),
                     unenrolledLines.stream().limit(maxLineCount).toList(),
+                    ambiguousLines.stream().limit(maxLineCount).toList(),
                     List.of(),
                     ignoredColumns);
         }

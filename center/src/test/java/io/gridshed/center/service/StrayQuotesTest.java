@@ -31,7 +31,10 @@ import net.jqwik.api.Property;
 import net.jqwik.api.statistics.Statistics;
 import org.jspecify.annotations.Nullable;
 
-/** Puts one or two double quotes at any positions of medical lists. */
+/**
+ * Puts one or two double quotes at any positions of medical lists. The invariant: a row that has several readings protects every home that
+ * it may name, or stops the import and names a line.
+ */
 class StrayQuotesTest {
     private static final List<String> ID_FORMATS = List.of("H-%d", "40%d", "h-n00%d-b", "%dA", "Elm %d");
     private static final List<String> NOTES =
@@ -46,7 +49,13 @@ class StrayQuotesTest {
         /** In a list of at least two rows. */
         ALL_ROWS,
         /** The file is then valid in both readings, so only here are the homes and devices enrolled. */
-        SOME_ROWS
+        SOME_ROWS,
+        /** Nothing is enrolled, and the identifiers of a list have one format, which no other column has. */
+        SOME_UNENROLLED_ROWS;
+
+        boolean isInSomeRows() {
+            return this == SOME_ROWS || this == SOME_UNENROLLED_ROWS;
+        }
     }
 
     @Property(seed = "1", tries = 150)
@@ -64,11 +73,16 @@ class StrayQuotesTest {
         checkEveryPosition(seed, SurplusSeparators.SOME_ROWS);
     }
 
+    @Property(seed = "1", tries = 50)
+    void doesSoForOtherHomesIfTheyHaveTheFormatOfTheList(@ForAll long seed) throws IOException {
+        checkEveryPosition(seed, SurplusSeparators.SOME_UNENROLLED_ROWS);
+    }
+
     private static void checkEveryPosition(long seed, SurplusSeparators surplus) throws IOException {
         var random = new Random(seed);
         MedicalList list = createList(random, surplus);
         // A row without the separator that others have can be one with joined cells.
-        if (surplus != SurplusSeparators.SOME_ROWS || !list.text.contains("\"")) {
+        if (!surplus.isInSomeRows() || !list.text.contains("\"")) {
             assertThat(listProtectedIds(list.text, list.rowCount, list.directory))
                     .as(list.text)
                     .isEqualTo(list.ids);
@@ -97,7 +111,8 @@ class StrayQuotesTest {
                         .as("expectedRowCount=%s, text=%n%s%noriginal=%n%s", expectedRowCount, text, list.text)
                         .containsAll(list.ids);
                 Statistics.collect("accepted");
-            } catch (InvalidInputException _) {
+            } catch (InvalidInputException e) {
+                assertThat(e.getMessage()).as(text).containsPattern("lines? \\d|expected_row_count=");
                 Statistics.collect("refused");
             }
         }
@@ -109,22 +124,26 @@ class StrayQuotesTest {
                 .filter(_ -> random.nextInt(5) < 2)
                 .forEach(columns::add);
         Collections.shuffle(columns, random);
-        String separator = chooseElement(List.of(",", ";", "\t", "|", ", ", "; "), random);
+        String separator = chooseElement(List.of(",", ";", "\t", "|"), random);
         if (columns.size() == 1 && surplus != SurplusSeparators.NONE) {
             // A header of one column shows no separator, so any other is refused as part of an identifier.
             separator = ",";
         }
         String lineBreak = chooseElement(List.of("\n", "\r\n", "\r"), random);
         var text = new StringBuilder(random.nextInt(4) == 0 ? "Medical list" + lineBreak : "")
-                .append(String.join(separator, columns));
+                .append(joinCells(columns, separator, random));
         Set<String> ids = new HashSet<>();
-        int rowCount = (surplus == SurplusSeparators.ALL_ROWS ? 2 : 1) + random.nextInt(4);
+        boolean hasOneFormat = surplus == SurplusSeparators.SOME_UNENROLLED_ROWS;
+        int rowCount = (surplus == SurplusSeparators.ALL_ROWS || hasOneFormat ? 2 : 1) + random.nextInt(4);
         for (int row = 0; row < rowCount; row++) {
             List<String> cells = new ArrayList<>();
             for (String column : columns) {
                 String id = random.nextInt(5) == 0
                         ? "x".repeat(row + 1)
                         : chooseElement(ID_FORMATS, random).formatted(row);
+                if (hasOneFormat) {
+                    id = column.charAt(0) == 'h' ? "H-" + row : column.charAt(0) == 'd' ? "d_" + row : "70" + row;
+                }
                 cells.add(
                         switch (column) {
                             case "home_id", "device_id", "Account" -> id;
@@ -136,17 +155,24 @@ class StrayQuotesTest {
                     ids.add(column + "=" + id);
                 }
             }
-            if (surplus == SurplusSeparators.ALL_ROWS
-                    || (surplus == SurplusSeparators.SOME_ROWS && random.nextBoolean())) {
+            if (surplus == SurplusSeparators.ALL_ROWS || (surplus.isInSomeRows() && random.nextBoolean())) {
                 cells.add("");
             }
-            text.append(lineBreak).append(String.join(separator, cells));
+            text.append(lineBreak).append(joinCells(cells, separator, random));
         }
         return new MedicalList(
                 text + (random.nextBoolean() ? lineBreak : ""),
                 rowCount,
                 ids,
                 createDirectory(surplus == SurplusSeparators.SOME_ROWS ? ids : Set.of()));
+    }
+
+    /** A space follows none of a line's separators, all of them, or some. */
+    private static String joinCells(List<String> cells, String separator, Random random) {
+        int paddingLevel = random.nextInt(3);
+        return cells.stream()
+                .reduce((line, cell) -> line + separator + (random.nextInt(2) < paddingLevel ? " " : "") + cell)
+                .orElseThrow();
     }
 
     private static DeviceDirectory createDirectory(Set<String> ids) {

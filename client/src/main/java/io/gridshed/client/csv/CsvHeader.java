@@ -20,7 +20,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +28,6 @@ import java.util.stream.Stream;
 final class CsvHeader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
     private static final int MAX_LISTED_NAME_COUNT = 20;
-    private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
 
     /** Under a wrong separator, quotes stay in the names, or several columns are read as one. */
@@ -40,7 +38,6 @@ final class CsvHeader {
 
     final CsvRecord record;
     final char separator;
-    final boolean isSeparatorPadded;
     final ColumnMapping mapping;
     final List<String> requiredColumns;
 
@@ -49,15 +46,9 @@ final class CsvHeader {
 
     private final Map<String, List<Integer>> indexesByMeaning = new ConcurrentHashMap<>();
 
-    CsvHeader(
-            CsvRecord record,
-            char separator,
-            boolean isSeparatorPadded,
-            ColumnMapping mapping,
-            List<String> requiredColumns) {
+    CsvHeader(CsvRecord record, char separator, ColumnMapping mapping, List<String> requiredColumns) {
         this.record = record;
         this.separator = separator;
-        this.isSeparatorPadded = isSeparatorPadded;
         this.mapping = mapping;
         this.requiredColumns = requiredColumns;
         keys = IntStream.range(0, record.cells().size())
@@ -177,14 +168,11 @@ final class CsvHeader {
     private static Optional<CsvHeader> parseHeader(
             String text, long lineNumber, ColumnMapping mapping, List<String> requiredColumns) throws IOException {
         List<CsvHeader> candidates = new ArrayList<>();
-        String unquotedLine =
-                QUOTED_TEXT.matcher(text.lines().findFirst().orElse("")).replaceAll("");
         for (char separator : List.of(',', ';', '\t', '|')) {
             try {
                 CsvRecord record = new CsvRecords(Reader.of(text), separator, lineNumber, 0).readRecord();
                 if (record != null) {
-                    candidates.add(new CsvHeader(
-                            record, separator, unquotedLine.contains(separator + " "), mapping, requiredColumns));
+                    candidates.add(new CsvHeader(record, separator, mapping, requiredColumns));
                 }
             } catch (JsonProcessingException _) {
                 // A title may have an unclosed quote.

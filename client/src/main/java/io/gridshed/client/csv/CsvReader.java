@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,9 +175,9 @@ public final class CsvReader implements Closeable {
 
     /**
      * Runs {@code action} on each other row that the current one can be: without the quotes of one cell, and with surplus separators at its
-     * end. The columns have that row's values meanwhile.
+     * end. The columns have that row's values meanwhile, and {@code action} gets the cells of the current one.
      */
-    public void forEachOtherReading(Runnable action) {
+    public void forEachOtherReading(Consumer<List<String>> action) {
         CsvRecord original = row;
         // Only empty values may move beyond the last column.
         if (original.firstSeparatorIndex() < 0 || original.hasValueFrom(getColumnCount() - 1)) {
@@ -186,11 +187,10 @@ public final class CsvReader implements Closeable {
             for (int index = original.firstSeparatorIndex();
                     index < Math.min(original.cells().size(), getColumnCount());
                     index++) {
-                for (CsvRecord other :
-                        original.splitCell(index, header.separator, header.isSeparatorPadded, MAX_JOINED_COUNT)) {
+                for (CsvRecord other : original.splitCell(index, header.separator, MAX_JOINED_COUNT)) {
                     row = other;
                     if (!other.hasValueFrom(getColumnCount())) {
-                        action.run();
+                        action.accept(original.cells());
                     }
                 }
             }

@@ -60,10 +60,8 @@ final class CsvRecords {
         /**
          * Returns this record with up to {@code maxCount} values taken from the start of the cell at {@code index}, or from its end. The rest
          * stays one value, since a stray quote can extend a value that is rightly quoted.
-         *
-         * @param isSeparatorPadded whether the file has a space after its separators
          */
-        List<CsvRecord> splitCell(int index, char separator, boolean isSeparatorPadded, int maxCount) {
+        List<CsvRecord> splitCell(int index, char separator, int maxCount) {
             List<String> parts = Splitter.on(separator).splitToList(paddedCells.get(index));
             List<CsvRecord> records = new ArrayList<>();
             for (int count = 1; count <= Math.min(maxCount, parts.size() - 1); count++) {
@@ -73,10 +71,6 @@ final class CsvRecords {
                     String joined = Joiner.on(separator).join(joinedParts);
                     joinedParts.clear();
                     values.add(joinedIndex, joined);
-                    // Otherwise a separator before a space is punctuation, as in "Doe, John".
-                    if (!isSeparatorPadded && values.stream().skip(1).anyMatch(value -> value.startsWith(" "))) {
-                        continue;
-                    }
                     List<String> split = new ArrayList<>(cells);
                     split.remove(index);
                     split.addAll(index, Lists.transform(values, PADDING::trimFrom));

@@ -1,5 +1,7 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param committedCount new exemptions that the center has committed so far
  * @param expiredLines the lines that were skipped, because their end has passed
  * @param unenrolledLines the lines whose home or device is not enrolled; it is exempt once it is
+ * @param ambiguousLines the lines that protect another home or device without their double quotes, or have not ended then. Each such
+ *     reading is a further exemption
  */
 public record ExemptionImportReport(
         @Nullable Outcome outcome,
@@ -21,6 +25,7 @@ public record ExemptionImportReport(
         int committedCount,
         List<Long> expiredLines,
         List<Long> unenrolledLines,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> ambiguousLines,
         List<String> pendingRegions,
         List<String> ignoredColumns)
         implements UploadReport {}
