@@ -21,6 +21,7 @@ VOLTAGE = 240
 MODEL = {"vendor": "Test", "model": "Charger", "firmware": "1"}
 CALL_TIMEOUT_S = 20
 TEXT, CLOSE, PING, PONG = 1, 8, 9, 10
+TRANSACTION_ID_201 = "1"
 
 
 def encode_frame(opcode: int, payload: bytes) -> bytes:
@@ -110,15 +111,23 @@ class Charger:
                 "triggerReason": "ChargingStateChanged",
                 "seqNo": int(time.time()),
                 "evse": {"id": 1},
-                "transactionInfo": {"transactionId": "1", "chargingState": state},
+                "transactionInfo": {"transactionId": TRANSACTION_ID_201, "chargingState": state},
             },
             "MeterValues": self.create_meter_values([self.create_sample("Trigger")]),
         }
         return action, payloads.get(action, {})
 
+    def is_own_transaction(self, request: Json) -> bool:
+        """Returns whether a SetChargingProfile is for the running transaction, which only 1.6 need not name."""
+        if self.is_version_16:
+            return bool(request["csChargingProfiles"].get("transactionId", self.transaction_id) == self.transaction_id)
+        return bool(request["chargingProfile"].get("transactionId") == TRANSACTION_ID_201)
+
     def answer_call(self, action: str, payload: Json) -> Json:
         if action == "SetChargingProfile":
             profile = Profile.parse_request(payload)
+            if profile.purpose == "TxProfile" and not self.is_own_transaction(payload):
+                return {"status": "Rejected"}
             if not self.profiles.try_store(profile, may_replace=self.is_version_16):
                 return {"status": "Rejected"}
             schedule = {"start": profile.start, "end": profile.end, "amperes": profile.amperes}

@@ -17,10 +17,11 @@ from equipment_checks import check_equipment_commands, check_equipment_readings,
 from feed_checks import check_changes, check_deliveries
 from history import History, read_entries
 from market_checks import check_settlements
+from overrun_checks import check_overruns
 from payment_checks import check_ledger, check_paid_rows, check_premises
 from registry_checks import check_registry, check_restrictions
 from result_checks import check_readings, check_versions
-from service_checks import check_availability, check_replicas, check_requests
+from service_checks import check_availability, check_final_reads, check_replicas, check_requests
 
 CHECKS = (
     check_sequence_numbers,
@@ -37,6 +38,8 @@ CHECKS = (
     check_availability,
     check_versions,
     check_readings,
+    check_overruns,
+    check_final_reads,
     check_equipment_commands,
     check_equipment_releases,
     check_equipment_readings,

@@ -21,6 +21,7 @@ from history import History, Json, read_entries
 Check = Callable[[History], None]
 
 PAST, FUTURE = "2020-01-01T00:00:00Z", "2100-01-01T00:00:00Z"
+FALSE_OVERRUN = {"start": 0, "end": 99, "own_weight": 1, "total_weight": 1, "precedence": 7}
 
 
 def add_offset(offset: float) -> Callable[[Any], Any]:
@@ -117,6 +118,8 @@ CHANGES: list[tuple[str, str, Any]] = [
     ("evidence", "pages.*.readings.*.interval_offsets", []),
     ("evidence", "pages.*.rows.*.participant.home_id", "other"),
     ("evidence", "pages.*.rows.*.shed_wh", add_offset(1)),
+    ("evidence", "pages.*.rows.*.participant.interval_shares", [FALSE_OVERRUN]),
+    ("replicas", "value.*.http_status", 503),
     ("archive", "is_current", False),
     ("equipment_command", "time", add_offset(40)),
     ("equipment_command", "time", add_offset(-1000)),

@@ -1,12 +1,13 @@
 """Bounds on when an event was in force and on its share of an interval, from the operators' requests and the devices' own records."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 from fractions import Fraction
 
 from command_checks import list_cancels
 from history import CLOCK_TOLERANCE_S, History, READING_INTERVAL_S, parse_time
-from result_checks import get_window, list_rows
+from result_checks import get_window, list_rows, list_shares
 
 # The longest restore window or cancel ramp of the workload.
 MAX_RESTORE_S = 30
@@ -68,15 +69,34 @@ class ShareBounds:
             for row in list_rows(entry)
             if row["participant"]["treated"]
         }
+        self.row_shares: dict[tuple[str, int], dict[str, Fraction]] = defaultdict(dict)
+        for entry in history.finals["evidence"]:
+            times = range(*get_window(entry["manifest"]["parameters"]), READING_INTERVAL_S)
+            for participant in (row["participant"] for row in list_rows(entry) if row["participant"]["treated"]):
+                for time, share in zip(times, list_shares(participant, len(times))):
+                    self.row_shares[participant["device_id"], time][entry["event_id"]] = share
+
+    def sum_other_shares(self, event_id: str, device_id: str, start_s: int) -> Fraction:
+        """Returns the share of an interval that the rows of the other events have, if they curtailed the device in it."""
+        curtailing_ids = {
+            other_id
+            for other_id, start, end, _ in self.history.list_curtailed_periods(device_id)
+            if other_id != event_id
+            and start < start_s + READING_INTERVAL_S - CLOCK_TOLERANCE_S
+            and start_s + CLOCK_TOLERANCE_S < end
+        }
+        return sum((self.row_shares[device_id, start_s].get(other_id, Fraction()) for other_id in curtailing_ids), Fraction())
 
     def compute_bounds(self, event_id: str, region: str, device_ids: list[str], start_s: int) -> tuple[Fraction, Fraction]:
         """Returns the lowest and highest share of an interval in which the event was in force. A revenue meter has several devices."""
         end_s = start_s + READING_INTERVAL_S
         periods = [period for device_id in device_ids for period in self.history.list_curtailed_periods(device_id)]
-        if not any(
-            other_id != event_id and self.may_share_interval(event_id, other_id, region, device_ids, end_s)
+        other_ids = [
+            other_id
             for other_id in self.history.creates
-        ):
+            if other_id != event_id and self.may_share_interval(event_id, other_id, region, device_ids, end_s)
+        ]
+        if not other_ids:
             return Fraction(1), Fraction(1)
         covering_ids = {other_id for other_id, start, end, _ in periods if start <= start_s and end_s <= end}
         overlapping_ids = {other_id for other_id, start, end, _ in periods if start < end_s and start_s < end + CONFIRMATION_S}
@@ -88,7 +108,18 @@ class ShareBounds:
             window_start_s, window_end_s = self.windows.get((curtailing_id, region), (0, 0))
             if window_start_s <= start_s < window_end_s:
                 return (Fraction(curtailing_id == event_id),) * 2
-        return Fraction(), Fraction(1)
+        # Where periods overlap, the older counts. A revenue meter's shares also depend on its devices' expected powers.
+        creates, low_s, other_s = self.history.creates, 0.0, 0.0
+        for curtailing_id, start, end, _ in periods if len(device_ids) == 1 else ():
+            window_start_s, window_end_s = self.windows.get((curtailing_id, region), (0, 0))
+            curtailed_s = max(0, min(end, end_s) - max(start, start_s) - CLOCK_TOLERANCE_S) * (
+                window_start_s <= start_s < window_end_s
+            )
+            if curtailing_id == event_id and all(start < creates[other_id].start_time for other_id in other_ids):
+                low_s += curtailed_s
+            elif curtailing_id != event_id and start < creates[event_id].start_time:
+                other_s += curtailed_s
+        return Fraction(low_s / READING_INTERVAL_S), 1 - Fraction(other_s / READING_INTERVAL_S)
 
     def may_share_interval(self, event_id: str, other_id: str, region: str, device_ids: list[str], end_s: int) -> bool:
         """Returns whether other_id selected a device, was created before end_s, and may have had it after event_id was created."""

@@ -40,6 +40,16 @@ def check_deliveries(history: History) -> None:
             history.check_case("Feed: a cursor returns each change once", count == 1, sequence)
 
 
+def check_cancelled_regions(history: History, event_id: str, started: list[Json]) -> None:
+    """A cancel that stays pending is in effect in some regions, whose homes get no later start."""
+    stable_rows = list(history.initial_rows.values())[history.entries["note"][0]["options"]["hot_device_count"] :]
+    for request in history.requests["cancel"]:
+        for region, time in request.effective_times.items() if (request.subject_id, request.site) == (event_id, "center") else ():
+            home_ids = {row["home_id"] for row in stable_rows if row["region"] == region}
+            late = [item for item in started if parse_time(item["start"]) > time and home_ids.intersection(item["home_ids"])]
+            history.check_case("Feed: an event does not start in a region that has its cancel", not late, request, late)
+
+
 def check_changes(history: History) -> None:
     for feed in history.finals["feed"]:
         items: dict[tuple[str, str | None], list[Json]] = defaultdict(list)
@@ -69,6 +79,7 @@ def check_changes(history: History) -> None:
                         event_id,
                         device_id,
                     )
+            check_cancelled_regions(history, event_id, started)
             # A region that lacks a pending cancel does start the event.
             cancel_time = min(
                 (

@@ -8,21 +8,18 @@ from functools import partial
 from cluster import Cluster
 from faults import restart_crashed_nodes
 from history import Json
-from server_cluster import wait_until
+from server_cluster import require_condition, wait_until
 from workload import Workload, format_readings
 
 
-def list_workload_devices(workload: Workload, node_id: str | None = None) -> list[Json]:
-    return [
-        item
-        for item in workload.cluster.list_items("/v1/devices", node_id=node_id) or []
-        if item["device_id"] in workload.devices
-    ]
+def list_workload_devices(workload: Workload, node_id: str | None = None) -> list[Json] | None:
+    items = workload.cluster.list_items("/v1/devices", node_id=node_id)
+    return None if items is None else [item for item in items if item["device_id"] in workload.devices]
 
 
 def replay_request(send_attempt: Callable[[], Json]) -> None:
-    """A request that no node had received is new, and can be pending behind the others."""
-    wait_until(lambda: bool(send_attempt()["http_status"] != 202), 30, 1)
+    """A request that no node had received is new, and can be pending behind the others. A node may close a slow TLS handshake."""
+    wait_until(lambda: bool(send_attempt()["http_status"] not in (0, 202)), 30, 1)
 
 
 def end_load(workload: Workload) -> None:
@@ -37,7 +34,8 @@ def end_load(workload: Workload) -> None:
     list(workload.executor.map(workload.install_key, workload.hot_device_ids))
     cluster.record_entry("note", phase="drain")
     drain_time = time.time()
-    enrolled_devices = [workload.devices[item["device_id"]] for item in list_workload_devices(workload)]
+    require_condition(items := list_workload_devices(workload), "The center did not list the devices after the faults")
+    enrolled_devices = [workload.devices[item["device_id"]] for item in items or []]
     wait_until(
         lambda: time.time() > drain_time + 15
         and all(min(device.buffered_readings, default=drain_time + 5) >= drain_time + 5 for device in enrolled_devices),

@@ -142,6 +142,17 @@ class History:
             or any(self.may_be_lost(region, attempt["time"]) for region in regions)
         )
 
+    def list_fault_periods(self) -> list[tuple[float, float, Json]]:
+        """Returns each fault of servers with its start, and the time at which its site was ready again."""
+        periods = []
+        for fault in self.entries["fault"]:
+            if "duration_s" in fault:
+                ready_times = [entry["time"] for entry in self.entries["ready"] if entry["site"] == fault["site"]]
+                periods.append(
+                    (fault["time"], min((time for time in ready_times if time > fault["time"]), default=math.inf), fault)
+                )
+        return periods
+
     def is_device_unchanged(self, device_id: str) -> bool:
         moves = self.requests["move"] + self.requests["remove"]
         return len(self.imports[device_id]) == 1 and not any(device_id in request.body["device_ids"] for request in moves)

@@ -26,7 +26,7 @@ from expected_markets import (
     sum_dispatched_seconds,
 )
 from history import History, Json, READING_INTERVAL_S, parse_time
-from result_checks import get_share, get_window, is_excluded, list_rows
+from result_checks import get_window, list_rows, list_shares
 
 
 def is_signature_valid(history: History, signed: Json) -> bool:
@@ -85,11 +85,6 @@ def list_dispatched_periods(load: Json) -> list[tuple[int, int]]:
     ]
 
 
-def list_shares(division: Json, count: int) -> list[Fraction]:
-    """Returns the share of each of the window's intervals that a group or a result row has."""
-    return [Fraction() if is_excluded(division, offset) else get_share(division, offset) for offset in range(count)]
-
-
 def check_dispatched_periods(history: History, evidence: Json, load: Json) -> None:
     bounds = compute_dispatch_bounds(history, evidence["event_id"], evidence["manifest"]["region"])
     periods = [(start_ms / 1000, end_ms / 1000) for start_ms, end_ms in list_dispatched_periods(load)]
@@ -130,8 +125,17 @@ def check_shares(history: History, share_bounds: ShareBounds, evidence: Json, lo
             if sum_dispatched_seconds(list_dispatched_periods(load), time)
             else (Fraction(), Fraction())
         )
-        name = "Market: a share follows the devices' records" if low == high else "Market: a contested share is a fraction"
+        name = "Market: a share follows the devices' records" if high - low < 1 else "Market: a contested share is a fraction"
         history.check_case(name, low <= share <= high, event_id, subject_id, time, share, low, high)
+        if other_share := share_bounds.sum_other_shares(event_id, subject_id, time):
+            history.check_case(
+                "Market: a share and those of curtailing events sum to at most 1",
+                share + other_share <= 1,
+                event_id,
+                subject_id,
+                time,
+                share,
+            )
     for participant in (row["participant"] for row in list_rows(evidence)):
         if participant["device_id"] == subject_id and participant["treated"]:
             row_shares = list_shares(participant, len(times))

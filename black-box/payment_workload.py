@@ -132,7 +132,7 @@ class PaymentExtension(Extension):
         """Approves two runs, of which the second must be empty, and records all runs."""
         for _ in range(2):
             require_condition(self.run_payments(workload, 180), "A final payment run was not approved within 180 s")
-        runs = self.cluster.list_items("/v1/payment-runs") or []
+        require_condition(runs := self.cluster.list_items("/v1/payment-runs") or [], "The center did not list its payment runs")
         for run in runs:
             for part in ("lines", "billing") if run["state"] == "approved" else ():
                 run[part] = self.cluster.send_required("GET", f"/v1/payment-runs/{run['run']}/{part}", is_recorded=False)["text"]

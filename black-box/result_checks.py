@@ -1,7 +1,9 @@
 """Readings (P7) and result versions (P8)."""
 
 import hashlib
+import math
 from collections import defaultdict
+from collections.abc import Iterable
 from fractions import Fraction
 
 from history import History, Json, READING_INTERVAL_S, get_site, parse_time
@@ -25,19 +27,42 @@ def get_share(participant: Json, offset: int) -> Fraction:
     return Fraction(shares[-1]["own_weight"], shares[-1]["total_weight"]) if shares else Fraction(1)
 
 
+def list_shares(division: Json, count: int) -> list[Fraction]:
+    """Returns the share of each of the window's intervals that a group or a result row has."""
+    return [Fraction() if is_excluded(division, offset) else get_share(division, offset) for offset in range(count)]
+
+
 def find_settled_end(participant: Json, window_count: int) -> int:
     """Returns the offset at which the window or the row's overrun ends."""
     shares = participant.get("interval_shares", [])
     return max([window_count, *(int(share["end"]) for share in shares if share["own_weight"] > 0 and share["precedence"] == 7)])
 
 
-def may_be_restricted_before_start(history: History, device_id: str, event_id: str) -> bool:
-    """Such a device has no row, if it never curtailed."""
-    entries = history.device_entries[device_id]
+def may_be_restricted_before_start(history: History, device_id: str, event_id: str, window_end: float) -> bool:
+    """Returns whether the device never curtailed, and an opt-out or exemption may have followed its selection. It then has no row."""
+    entries, create_time = history.device_entries[device_id], history.creates[event_id].start_time
     if any(entry["kind"] == "curtailment_started" and entry["event_id"] == event_id for entry in entries):
         return False
-    hot_count = history.entries["note"][0]["options"]["hot_device_count"]
-    return device_id in list(history.initial_rows)[:hot_count] or any(entry["kind"] == "opt_out" for entry in entries)
+    choices = [entry for entry in entries if entry["kind"] == "opt_out" and entry["time"] < window_end]
+    choices = [entry for entry in choices if entry["time"] < create_time][-1:] + [
+        entry for entry in choices if entry["time"] >= create_time
+    ]
+    home_ids = history.list_possible_values(device_id, "home_id", create_time, window_end)
+    for request in history.requests["exempt"] + history.requests["import_exemptions"]:
+        body = request.body if isinstance(request.body, dict) else {"home_ids": [row["home_id"] for row in request.rows]}
+        is_covered = device_id in body.get("device_ids", []) or home_ids.intersection(body.get("home_ids", []))
+        # An import can move the device into a home that is already exempt.
+        is_new = request.acknowledgement_time > create_time or len(home_ids) > 1
+        if is_covered and is_new and not request.is_refused and request.start_time < window_end:
+            return True
+    return any(entry["is_opted_out"] for entry in choices)
+
+
+def count_readings_after_removal(history: History, device_id: str, starts: Iterable[int]) -> int:
+    """Returns how many of the intervals at starts end after the first removal of the device was sent."""
+    removals = [request for request in history.requests["remove"] if device_id in request.body["device_ids"]]
+    removal_time = min((request.start_time for request in removals if not request.is_refused), default=math.inf)
+    return sum(start + READING_INTERVAL_S > removal_time for start in starts)
 
 
 def check_versions(history: History) -> None:
@@ -149,8 +174,10 @@ def check_readings(history: History) -> None:
         history.check_case("A valid message is not rejected", False, entry)
     for entry in history.finals["readings"]:
         report, device_id = entry["value"], entry["device_id"]
-        is_removed = any(device_id in request.body["device_ids"] for request in history.requests["remove"])
-        stored_count = sum(report.get(name, 0) for name in ["repeated_count", "conflict_count"] + ["unowned_count"] * is_removed)
+        unowned_count = min(
+            report.get("unowned_count", 0), count_readings_after_removal(history, device_id, acknowledged[device_id])
+        )
+        stored_count = report.get("repeated_count", 0) + report.get("conflict_count", 0) + unowned_count
         history.check_case("P7 the owner stores each acknowledged reading", stored_count == entry["acknowledged_count"], entry)
         history.check_case("P7 the first value stays", report.get("conflict_count", 0) <= len(corrections[device_id]), entry)
     credited, treated, windows = defaultdict(list), defaultdict(set), {}
@@ -216,7 +243,9 @@ def check_readings(history: History) -> None:
             if windows
             else ()
         ):
-            if not may_be_restricted_before_start(history, device_id, event_id):
+            if not may_be_restricted_before_start(
+                history, device_id, event_id, windows.get((event_id, region), (0, 0))[1] + READING_INTERVAL_S
+            ):
                 history.check_case("A commanded device has a row", device_id in treated[event_id], event_id, device_id, region)
     for device_id, entries in history.device_entries.items():
         start_entry: Json = {}

@@ -21,6 +21,22 @@ def remove_ending_exemptions(device: Json, start_time: float, end_time: float) -
     return {**device, "live": {**device["live"], "exemptions": exemptions}}
 
 
+def check_final_reads(history: History) -> None:
+    """The other checks skip a read without an answer, so it must fail here."""
+    name = "A final read is answered"
+    for entry in history.entries["final"]:
+        if entry["name"].startswith("list_") or entry["name"] == "center_exemptions":
+            history.check_case(name, entry["value"] is not None, entry)
+        elif entry["name"] == "replicas":
+            history.check_case(name, all(response["http_status"] in (200, 404) for response in entry["value"].values()), entry)
+        elif entry["name"] in ("event", "scheduled_versions", "settlement", "later_settlement"):
+            is_optional = not history.creates[entry["event_id"]].accepted
+            history.check_case(name, entry["value"]["http_status"] in ((200, 404) if is_optional else (200,)), entry)
+    for entry in history.entries["operator"]:
+        if entry.get("is_final") and entry["method"] == "GET" and history.creates[entry["path"].split("/")[3]].accepted:
+            history.check_case(name, entry["response"]["http_status"] == 200, entry)
+
+
 def check_replicas(history: History) -> None:
     for entry in history.finals["replicas"]:
         responses = [
@@ -100,8 +116,6 @@ def check_requests(history: History) -> None:
                 history.check_case("An effective region stays effective", not lost, request, attempt)
             if "final" in history.phase_times:
                 last = request.attempts[-1]
-                if last["response"]["http_status"] == 0:  # A node may close a connection whose TLS handshake has waited 10 s.
-                    continue
                 history.check_case(
                     "Delivery completes", last["response"]["http_status"] in (200, 400, 404, 409), request, last["response"]
                 )
@@ -141,18 +155,7 @@ def check_requests(history: History) -> None:
 
 def check_availability(history: History) -> None:
     """Checks requests that began at least SETTLING_S after the last fault of a minority, while no whole site was faulty."""
-    periods = []
-    for fault in history.entries["fault"]:
-        if "duration_s" in fault:
-            end_time = min(
-                (
-                    entry["time"]
-                    for entry in history.entries["ready"]
-                    if entry["site"] == fault["site"] and entry["time"] > fault["time"]
-                ),
-                default=math.inf,
-            )
-            periods.append((fault["time"], end_time, fault))
+    periods = history.list_fault_periods()
     for entry in history.entries["operator"]:
         response, start_time = entry["response"].get("lost_response", entry["response"]), entry["sent_time"]
         faults = [

@@ -14,7 +14,9 @@ import unittest
 from pathlib import Path
 
 from check_history import check_directory, check_history, list_failed_checks
+from doctor_history import FALSE_OVERRUN
 from history import Json, get_site, is_curtailment
+from result_checks import list_rows
 from server_cluster import format_time
 
 
@@ -42,6 +44,10 @@ class CheckHistoryTest(unittest.TestCase):
 
     def list_curtailments(self) -> list[Json]:
         return [entry for entry in self.entries if entry["kind"] == "command" and is_curtailment(entry)]
+
+    def list_treated_participants(self) -> list[Json]:
+        rows = [row for entry in self.entries if entry.get("name") == "evidence" for row in list_rows(entry)]
+        return [row["participant"] for row in rows if row["participant"]["treated"]]
 
     def repeat_curtailment(self, sent_time: float, **fields: str) -> None:
         """Adds a copy of the first curtailment, as the reply to a request at sent_time."""
@@ -96,6 +102,29 @@ class CheckHistoryTest(unittest.TestCase):
         self.assertEqual(self.list_failures(), [])
         exemption["until"] = format_time(entry["time"] + 5)
         self.assertEqual(self.list_failures(), ["A region's nodes agree on a device"])
+
+    def test_fails_a_final_read_without_an_answer(self) -> None:
+        next(entry for entry in self.entries if entry.get("name") == "list_events")["value"] = None
+        self.assertEqual(self.list_failures(), ["A final read is answered"])
+
+    def test_fails_an_overrun_of_a_device_that_has_confirmed_its_release(self) -> None:
+        for participant in self.list_treated_participants():
+            participant["interval_shares"] = [FALSE_OVERRUN]
+        self.assertIn("P7 an overrun ends with the device's confirmation", self.list_failures())
+
+    def test_fails_an_unrestricted_device_without_a_row_although_it_never_curtailed(self) -> None:
+        device_id = min(participant["device_id"] for participant in self.list_treated_participants())
+        self.entries = [
+            entry
+            for entry in self.entries
+            if entry.get("operation") not in ("exempt", "import_exemptions")
+            and not (
+                entry.get("device_id") == device_id and entry["kind"] in ("opt_out", "curtailment_started", "curtailment_ended")
+            )
+        ]
+        for participant in self.list_treated_participants():
+            participant["treated"] = participant["device_id"] != device_id
+        self.assertIn("A commanded device has a row", self.list_failures())
 
     def test_fails_a_version_that_changes(self) -> None:
         reads = [entry for entry in self.entries if entry.get("operation") == "read_regional_versions"]
