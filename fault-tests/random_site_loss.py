@@ -55,9 +55,9 @@ class LossHistory(RandomHistory):
             for start, energy_wh in dict(device.acknowledged_readings).items()
         ]
 
-    def lose_sites(self) -> None:
+    def lose_sites(self, sites: list[str] | None = None) -> None:
         cluster = self.cluster
-        sites = sorted(self.generator.sample(list(cluster.node_ids), self.generator.choice([1, 1, 2, 3])))
+        sites = sites or sorted(self.generator.sample(list(cluster.node_ids), self.generator.choice([1, 1, 2, 3])))
         self.exempt_device()
         expected_readings = self.list_acknowledged_readings()
         periods = [(device, device.curtailed_periods[-1]) for device in self.devices if device.is_curtailing]
