@@ -1,5 +1,6 @@
 package io.gridshed.center.readings;
 
+import io.gridshed.core.premises.PartRevision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,9 @@ final class HeldSeries {
 
     private static final int RUN_BYTES = 56;
 
+    /** Held, and then encoded. */
+    private static final int PART_BYTES = 120;
+
     final int seriesCode;
     private final LongArrayList milliwattHours = new LongArrayList();
     private final List<Run> runs = new ArrayList<>(1);
@@ -19,7 +23,14 @@ final class HeldSeries {
     /** Receives readings of whole intervals of the premises grid. */
     @FunctionalInterface
     interface ReadingConsumer {
-        void acceptReading(long lineNumber, long startSeconds, int seconds, int wattHours, int quality, long revision);
+        void acceptReading(
+                long lineNumber,
+                long startSeconds,
+                int seconds,
+                int wattHours,
+                int quality,
+                long revision,
+                List<PartRevision> parts);
     }
 
     private static final class Run {
@@ -31,6 +42,9 @@ final class HeldSeries {
         int firstIndex;
         int count;
 
+        /** If there are any, the run has one value. */
+        List<PartRevision> parts = List.of();
+
         long getEndSeconds() {
             return startSeconds + (long) count * seconds;
         }
@@ -41,14 +55,23 @@ final class HeldSeries {
     }
 
     /** Returns the memory that the value takes, in bytes. */
-    int addValue(long lineNumber, long startSeconds, int seconds, long value, int quality, long revision) {
+    int addValue(
+            long lineNumber,
+            long startSeconds,
+            int seconds,
+            long value,
+            int quality,
+            long revision,
+            List<PartRevision> parts) {
         milliwattHours.add(value);
         Run last = runs.isEmpty() ? null : runs.getLast();
         if (last != null
                 && last.getEndSeconds() == startSeconds
                 && last.seconds == seconds
                 && last.quality == quality
-                && last.revision == revision) {
+                && last.revision == revision
+                && last.parts.isEmpty()
+                && parts.isEmpty()) {
             last.count++;
             return Long.BYTES;
         }
@@ -60,8 +83,9 @@ final class HeldSeries {
         run.quality = quality;
         run.firstIndex = milliwattHours.size() - 1;
         run.count = 1;
+        run.parts = parts;
         runs.add(run);
-        return Long.BYTES + RUN_BYTES;
+        return Long.BYTES + RUN_BYTES + parts.size() * PART_BYTES;
     }
 
     /** Passes the readings in the order of their runs' starts. */
@@ -75,7 +99,8 @@ final class HeldSeries {
                         run.seconds,
                         roundToWattHours(milliwattHours.getLong(run.firstIndex + index)),
                         run.quality,
-                        run.revision);
+                        run.revision,
+                        run.parts);
             }
         }
     }

@@ -6,6 +6,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.client.readings.MeterValueSink.MeterKey;
 import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.MeterRegistry;
+import io.gridshed.core.premises.PartRevision;
 import io.gridshed.core.premises.ValueStatus;
 import io.gridshed.core.premises.proto.MeterPeriod;
 import io.gridshed.core.premises.proto.MeterReadings;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks held series against the registry, and encodes them as the readings of meters. One thread uses an instance at a time. */
 final class MeterEncoder {
-    /** A chunk ends between readings, at this many values. Each takes at most 19 bytes. */
+    /** A chunk ends between readings, at this many values. Each takes at most 19 bytes, and a {@link PartRevision} as much as two. */
     private static final int MAX_CHUNK_VALUE_COUNT = 64;
 
     final List<RoutedMeter> routedMeters = new ArrayList<>();
@@ -96,7 +97,13 @@ final class MeterEncoder {
 
         @Override
         public void acceptReading(
-                long lineNumber, long startSeconds, int seconds, int wattHours, int quality, long revision) {
+                long lineNumber,
+                long startSeconds,
+                int seconds,
+                int wattHours,
+                int quality,
+                long revision,
+                List<PartRevision> parts) {
             totals.countByQuality[quality]++;
             totals.wattHoursByChannel[header.getSeriesCode() % Channel.COUNT] += wattHours;
             MeterPeriod period = findPeriod(startSeconds * 1000);
@@ -113,7 +120,8 @@ final class MeterEncoder {
             String region = getOwners(period).findSettlingRegion(startSeconds * 1000);
             if (!meterId.equals(chunkMeterId)
                     || !region.equals(chunkRegion)
-                    || chunk.getReadingCount() + intervalCount > MAX_CHUNK_VALUE_COUNT) {
+                    || chunk.getReadingCount() + intervalCount + 2 * (header.getPartRevisionsCount() + parts.size())
+                            > MAX_CHUNK_VALUE_COUNT) {
                 finishChunk();
                 chunkMeterId = meterId;
                 chunkRegion = region;
@@ -126,6 +134,9 @@ final class MeterEncoder {
             if (getOwners(period).isShared(startSeconds * 1000, (startSeconds + seconds) * 1000)) {
                 status = ValueStatus.markShared(status);
             }
+            if (!parts.isEmpty()) {
+                status = ValueStatus.markMixedRevisions(status);
+            }
             int remainder = wattHours;
             for (int offset = 0; offset < intervalCount; offset++) {
                 int part = remainder / (intervalCount - offset);
@@ -137,6 +148,9 @@ final class MeterEncoder {
                 if (chunk.getReadingCount() == 1) {
                     header.setLineNumber(lineNumber);
                 }
+            }
+            for (PartRevision part : parts) {
+                header.addPartRevisions(part.encodeChunk(grid, firstInterval));
             }
         }
 
@@ -205,6 +219,7 @@ final class MeterEncoder {
                 chunksByMeterId
                         .computeIfAbsent(chunkMeterId, _ -> new ArrayList<>())
                         .add(new EncodedChunk(header.build(), chunkRegion));
+                header.clearPartRevisions();
             }
         }
     }

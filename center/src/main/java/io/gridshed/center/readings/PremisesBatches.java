@@ -10,6 +10,7 @@ import io.gridshed.core.premises.proto.MeterReadings;
 import io.gridshed.core.premises.proto.MeterRecord;
 import io.gridshed.core.premises.proto.PremisesBatch;
 import io.gridshed.core.premises.proto.SeriesChunk;
+import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.server.node.NodeContext;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -84,6 +85,9 @@ final class PremisesBatches implements Closeable {
                         part,
                         (earlier, _) -> earlier.toBuilder().addAllChunks(chunks).build());
                 file.sizeBytes += CodedOutputStream.computeMessageSize(PremisesBatch.METERS_FIELD_NUMBER, part);
+                for (SeriesChunk chunk : chunks) {
+                    file.sizeBytes += ReadingBatch.CHUNK_HEADER_BYTES * chunk.getPartRevisionsCount();
+                }
                 if (file.sizeBytes > MAX_BATCH_BYTES) {
                     file.writeBatch();
                 }

@@ -8,6 +8,7 @@ import io.gridshed.client.readings.MeterValueSink;
 import io.gridshed.client.readings.ReadingFileReport;
 import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.MeterRegistry;
+import io.gridshed.core.premises.PartRevision;
 import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.premises.ValueStatus;
 import io.gridshed.core.readings.ReadingGrid;
@@ -142,7 +143,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 : selectedRevision;
         hasWithdrawal |= quality == ValueStatus.MISSING && revision >= (isCorrection ? 0 : 1);
         if (seconds >= gridSeconds) {
-            holdValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision);
+            holdValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision, List.of());
             return;
         }
         try {
@@ -177,7 +178,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
         for (int index = 0; index < ShortValueFile.PARTITION_COUNT; index++) {
             shortValues
                     .readPartition(index)
-                    .forEach((series, values) -> summer.sumValues(values, sum -> {
+                    .forEach((series, values) -> summer.sumValues(values, (sum, parts) -> {
                         selectSeries(series.meter(), series.seriesCode(), sum.revision());
                         holdValue(
                                 sum.lineNumber(),
@@ -185,7 +186,8 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                                 sum.seconds(),
                                 sum.milliwattHours(),
                                 sum.quality(),
-                                sum.revision());
+                                sum.revision(),
+                                isCorrection ? List.of() : summer.listRevisions(sum, parts));
                     }));
         }
         fileTotals.addTotals(encodeGroup(takeHeldSeries()));
@@ -250,11 +252,18 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     }
 
     private void holdValue(
-            long lineNumber, long startSeconds, int seconds, long milliwattHours, int quality, long revision) {
+            long lineNumber,
+            long startSeconds,
+            int seconds,
+            long milliwattHours,
+            int quality,
+            long revision,
+            List<PartRevision> parts) {
         if (selectedSeries == null) {
             selectedSeries = getHeldSeries();
         }
-        heldBytes += selectedSeries.addValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision);
+        heldBytes +=
+                selectedSeries.addValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision, parts);
     }
 
     private HeldSeries getHeldSeries() {

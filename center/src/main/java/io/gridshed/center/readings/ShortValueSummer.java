@@ -1,11 +1,15 @@
 package io.gridshed.center.readings;
 
+import com.google.common.collect.ImmutableList;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.core.premises.PartRevision;
+import io.gridshed.core.premises.RevisionOrder;
 import io.gridshed.core.premises.ValueStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the {@link ShortValue}s of a series to intervals of the grid. Each value is part of a sum, or is counted in {@code totals}. */
@@ -13,13 +17,16 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
     private static final Comparator<ShortValue> BY_RANK =
             Comparator.comparingLong(ShortValue::revision).thenComparingInt(ShortValue::quality);
 
-    /** @param values all that the file has for one series, in its order. They are sorted. */
-    void sumValues(List<ShortValue> values, Consumer<ShortValue> sumConsumer) {
+    /**
+     * @param values all that the file has for one series, in its order. They are sorted.
+     * @param sumConsumer gets each sum with its parts, in a list that is then reused
+     */
+    void sumValues(List<ShortValue> values, BiConsumer<ShortValue, List<ShortValue>> sumConsumer) {
         values.sort(Comparator.comparingLong(this::getInterval).thenComparing(BY_RANK.reversed()));
         List<ShortValue> parts = new ArrayList<>();
         for (ShortValue value : values) {
             if (!parts.isEmpty() && getInterval(value) != getInterval(parts.getFirst())) {
-                sumConsumer.accept(sumParts(parts));
+                sumConsumer.accept(sumParts(parts), parts);
                 parts.clear();
             }
             ShortValue earlier = findOverlap(parts, value);
@@ -29,13 +36,48 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
                 countOverlap(earlier, value);
             }
         }
-        sumConsumer.accept(sumParts(parts));
+        sumConsumer.accept(sumParts(parts), parts);
+    }
+
+    /** Returns the revisions of the {@code parts} of {@code sum}, or none if its own describes them. */
+    List<PartRevision> listRevisions(ShortValue sum, List<ShortValue> parts) {
+        int seconds = 0;
+        boolean isMixed = false;
+        for (ShortValue part : parts) {
+            seconds += part.seconds();
+            isMixed |= part.revision() != sum.revision();
+        }
+        if (sum.revision() == HeldSeries.NO_REVISION || !(isMixed || (seconds < gridSeconds && sum.revision() > 0))) {
+            return List.of();
+        }
+        List<PartRevision> revisions = new ArrayList<>();
+        for (ShortValue part : ImmutableList.sortedCopyOf(Comparator.comparingLong(ShortValue::startSeconds), parts)) {
+            int startSeconds = (int) (part.startSeconds() - sum.startSeconds());
+            int endSeconds = startSeconds + part.seconds();
+            if (!revisions.isEmpty()
+                    && revisions.getLast().endSeconds() == startSeconds
+                    && revisions.getLast().revision() == part.revision()) {
+                startSeconds = revisions.removeLast().startSeconds();
+            }
+            revisions.add(new PartRevision(startSeconds, endSeconds, part.revision()));
+        }
+        if (revisions.size() > PartRevision.MAX_COUNT_PER_INTERVAL) {
+            throw new InvalidInputException(
+                    "%s, line %d: the %d s from %s have more than %d runs of values with one revision; give them one revision"
+                            .formatted(
+                                    fileName,
+                                    sum.lineNumber(),
+                                    gridSeconds,
+                                    Instant.ofEpochSecond(sum.startSeconds()),
+                                    PartRevision.MAX_COUNT_PER_INTERVAL));
+        }
+        return revisions;
     }
 
     private void countOverlap(ShortValue kept, ShortValue other) {
         if (!ValueStatus.hasEnergy(other.quality())) {
             totals.countByQuality[other.quality()]++;
-        } else if (BY_RANK.compare(kept, other) > 0
+        } else if ((BY_RANK.compare(kept, other) > 0 && !RevisionOrder.differInKind(kept.revision(), other.revision()))
                 || (kept.seconds() == other.seconds() && kept.milliwattHours() == other.milliwattHours())) {
             totals.repeatedCount++;
         } else {

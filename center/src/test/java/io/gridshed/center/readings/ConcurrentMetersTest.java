@@ -33,7 +33,7 @@ class ConcurrentMetersTest {
                 state.getMeters(),
                 new HomeRegions(state.getDirectory(), state.getHomeHistory(), List.of("north")));
         var series = new HeldSeries(0);
-        var _ = series.addValue(2, 1800, 900, 100_000, ValueStatus.ACTUAL, 0);
+        var _ = series.addValue(2, 1800, 900, 100_000, ValueStatus.ACTUAL, 0, List.of());
 
         encoder.encodeKey(new MeterKey("meter_id", "read"), List.of(series));
 

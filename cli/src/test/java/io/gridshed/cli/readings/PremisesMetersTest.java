@@ -43,7 +43,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Premises meters through the CLI, on a real center and two regions. The property {@code premises.homeCount} scales the first test. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -436,10 +435,6 @@ class PremisesMetersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A sum of short intervals has the highest revision of its parts, which hides newer revisions of the others",
-            withExceptions = AssertionError.class)
     void storesOrReportsANewerRevisionOfAShortInterval() throws IOException {
         registerMeters("parts,parts,a");
         String rows = "parts,@0,300,%s\nparts," + start.plusSeconds(300) + ",300,%s\nparts," + start.plusSeconds(600)
@@ -451,6 +446,42 @@ class PremisesMetersTest {
         if (output.exitStatus() != ExitStatus.FAILURE) {
             assertThat(listNetValues("parts")).containsExactly(1110);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void storesTheNewestRevisionOfEachPartOrNamesTheLine(int seed) throws IOException {
+        String id = "quarter-" + seed;
+        registerMeters("%s,%<s,a".formatted(id));
+        var quarterHour = new RevisedQuarterHour(seed, id, start);
+        List<String> history = new ArrayList<>();
+
+        for (int fileIndex = 0; fileIndex < 12; fileIndex++) {
+            RevisedQuarterHour.Upload upload = quarterHour.createUpload();
+            var output = cluster.runCli("readings import", writeReadings(upload.rows()));
+            history.add(upload.revisions() + " exits with " + output.exitStatus());
+            if (output.exitStatus() == ExitStatus.SUCCESS) {
+                quarterHour.acceptUpload(upload);
+            } else {
+                assertThat(quarterHour.isOrdered(upload)).as("%s", history).isFalse();
+                assertThat(output.out()).contains("line 2", "0 counted");
+            }
+            assertThat(listNetValues(id)).as("%s", history).isEqualTo(quarterHour.listExpectedValues());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stamped-gap,'',700", "stamped-value,500,700", "stamped-withdrawn,500,''"})
+    void reportsANumberedRevisionThatATimeStampOutranks(String id, String storedValue, String value)
+            throws IOException {
+        registerMeters("%s,%<s,a".formatted(id));
+        cluster.runForJson("readings import", writeReadings(id + ",@0,900," + storedValue + ",A,@8"));
+
+        var output = cluster.runCli("readings import", writeReadings(id + ",@0,900," + value + ",A,2"));
+
+        assertThat(output.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(output.out()).contains("line 2", "time stamp");
+        cluster.runForJson("readings import", writeReadings(id + ",@0,900," + storedValue + ",A,2"));
     }
 
     @Test

@@ -62,7 +62,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands against a center and a region of one node each. Each test has its own device. */
 class ReadingsCommandTest {
@@ -273,14 +272,33 @@ class ReadingsCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A part of an incomplete finer series is reported as counted",
-            withExceptions = AssertionError.class)
     void reportsNoRowAsCountedWhileALongerRowCountsInstead() throws IOException {
         Instant midnight = START.truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(4));
         String file = HEADER + "e,%s,3600,720\ne,%s,1800,100\n".formatted(midnight, midnight);
 
-        assertThat(sendFile(file, "readings", "import").output()).contains("1 counted");
+        Run run = sendFile(file, "readings", "import");
+
+        assertThat(run.output()).contains("1 counted, 0 repeated, 1 conflicted", "line 3", "interval_seconds=3600");
+        assertThat(run.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(sendFile(file, "readings", "import").output()).contains("0 counted, 1 repeated, 1 conflicted");
+        Run rest = sendFile(HEADER + "e,%s,1800,620\n".formatted(midnight.plusSeconds(1800)), "readings", "import");
+        assertThat(rest.output()).contains("1 counted, 0 repeated, 0 conflicted");
+        assertThat(rest.exitStatus()).isZero();
+    }
+
+    /** The two halves lie in different partitions, and so are compared separately, as those of different batches are. */
+    @Test
+    void countsShorterRowsThatReplaceALongRowOnlyTogether() throws IOException {
+        Instant midnight = START.truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(6));
+        sendFile(HEADER + "e,%s,3600,720\n".formatted(midnight.minusSeconds(1800)), "readings", "import");
+
+        Run run = sendFile(
+                HEADER + "e,%s,1800,100\ne,%s,1800,620\n".formatted(midnight.minusSeconds(1800), midnight),
+                "readings",
+                "import");
+
+        assertThat(run.output()).contains("2 counted, 0 repeated, 0 conflicted");
+        assertThat(run.exitStatus()).isZero();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.gridshed.client.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.base.Strings;
@@ -13,7 +14,9 @@ import java.io.InputStreamReader;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ public final class CsvRecordReader {
     private final CsvRecords records;
     private CsvRecords.CsvRecord record = new CsvRecords.CsvRecord(1, List.of(), List.of(), List.of(), -1, false);
 
+    /** The line that follows the current record, if it has been read. */
+    private CsvRecords.@Nullable CsvRecord nextLine;
+
     public CsvRecordReader(InputStream input, String sourceName) throws IOException {
         this.sourceName = sourceName;
         var text = new BufferedReader(new InputStreamReader(input, UTF_8));
@@ -34,13 +40,31 @@ public final class CsvRecordReader {
 
     /** Advances to the next record that has a value, and returns false at the end of the file. */
     public boolean nextRecord() throws IOException {
-        for (CsvRecords.CsvRecord next = readRecord(); next != null; next = readRecord()) {
-            if (next.hasValueFrom(0)) {
-                record = next;
-                return true;
+        CsvRecords.CsvRecord next = peekLine();
+        nextLine = null;
+        record = requireNonNullElse(next, record);
+        return next != null;
+    }
+
+    /**
+     * Appends the following lines to the current record while they start with none of {@code recordTypes}, their line break is beside a
+     * comma, and the record gets at most {@code maxFieldCount} fields.
+     */
+    public void joinContinuationLines(Set<String> recordTypes, int maxFieldCount) throws IOException {
+        for (CsvRecords.CsvRecord next = peekLine(); next != null; next = peekLine()) {
+            String last = record.cells().getLast();
+            String first = next.getCell(0);
+            if (recordTypes.contains(first)
+                    || !(last.isEmpty() || first.isEmpty())
+                    || getFieldCount() + next.cells().size() - 1 > maxFieldCount) {
+                return;
             }
+            List<String> cells = new ArrayList<>(record.cells().subList(0, getFieldCount() - 1));
+            cells.add(last + first);
+            cells.addAll(next.cells().subList(1, next.cells().size()));
+            record = new CsvRecords.CsvRecord(record.lineNumber(), cells, List.of(), List.of(), -1, false);
+            nextLine = null;
         }
-        return false;
     }
 
     public long getLineNumber() {
@@ -96,6 +120,17 @@ public final class CsvRecordReader {
 
     public InvalidInputException createError(String message) {
         return CheckedRows.createError(sourceName, record.lineNumber(), message);
+    }
+
+    /** Returns the next line that has a value, or null at the end of the file. */
+    private CsvRecords.@Nullable CsvRecord peekLine() throws IOException {
+        while (nextLine == null || !nextLine.hasValueFrom(0)) {
+            nextLine = readRecord();
+            if (nextLine == null) {
+                break;
+            }
+        }
+        return nextLine;
     }
 
     private CsvRecords.@Nullable CsvRecord readRecord() throws IOException {

@@ -33,6 +33,10 @@ final class Nem12Parser {
             Map.of('E', Channel.IMPORT, 'B', Channel.EXPORT, 'N', Channel.NET);
 
     private static final String REGISTERS = "123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ0";
+    private static final Set<String> RECORD_TYPES = Set.of("100", "200", "300", "400", "500", "900");
+    /** Record 300 has its type and date before its values, and five fields after them. */
+    private static final int DAY_EXTRA_FIELD_COUNT = 7;
+
     private static final int VARIABLE_QUALITY = -1;
 
     private final CsvRecordReader reader;
@@ -105,6 +109,7 @@ final class Nem12Parser {
         if (intervalSeconds == 0) {
             throw reader.createError("record 300 precedes every record 200");
         }
+        reader.joinContinuationLines(RECORD_TYPES, 86_400 / intervalSeconds + DAY_EXTRA_FIELD_COUNT);
         if (seriesCode < 0) {
             sink.skipRow();
             return;

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadingFormatTest {
     private static final String CHICAGO = "{time_zone: America/Chicago, date_format: MM/DD/YYYY}";
@@ -241,12 +240,36 @@ class ReadingFormatTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A line break ends a NEM12 record", withExceptions = InvalidInputException.class)
     void readsANem12RecordThatIsBrokenOverLines() throws IOException {
         String brokenDay = "300,20260701," + "0.5,".repeat(24) + "\n" + "0.5,".repeat(24);
 
         assertThat(readFile(ReadingFormat.NEM12, NEM12_SERIES + brokenDay + "A\n900\n", "{}"))
                 .isEqualTo(readFile(ReadingFormat.NEM12, NEM12_SERIES + NEM12_DAY + "A\n900\n", "{}"));
+    }
+
+    @Test
+    void readsANem12RecordWithALineBreakAtAnyCommaAndRefusesAnyOther() throws IOException {
+        String day = NEM12_DAY + "A,,,20260702030000,";
+        List<String> expected = readFile(ReadingFormat.NEM12, NEM12_SERIES + day + "\n900\n", "{}");
+
+        for (int index = "300,".length(); index < day.length(); index++) {
+            String file = NEM12_SERIES + new StringBuilder(day).insert(index, '\n') + "\n900\n";
+            if (day.charAt(index - 1) == ',' || day.charAt(index) == ',') {
+                assertThat(readFile(ReadingFormat.NEM12, file, "{}")).as(file).isEqualTo(expected);
+            } else {
+                assertThatThrownBy(() -> readFile(ReadingFormat.NEM12, file, "{}"))
+                        .as(file)
+                        .isInstanceOf(InvalidInputException.class);
+            }
+        }
+    }
+
+    @Test
+    void completesNoTruncatedNem12RecordWithTheNextOne() {
+        assertRefused(
+                ReadingFormat.NEM12,
+                NEM12_SERIES + "300,20260701," + "0.5,".repeat(45) + "\n400,1,48,A\n900\n",
+                "is not a quality flag");
     }
 
     private static String formatWideRow(

@@ -1,6 +1,11 @@
 package io.gridshed.core.premises;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values that count in a range of one series. Of the values of an interval, that with the highest rank counts, and among equals
@@ -17,6 +22,9 @@ public final class SeriesValues {
     final int[] statuses;
     final long[] ranks;
     final long[] commitIndexes;
+
+    /** For each interval that ever had a sum of several revisions, those that its rank does not show. Most series have none. */
+    private @Nullable SetMultimap<Integer, PartRevision> partsByOffset;
 
     /** What a value does to its interval, from least to most notable. */
     public enum Effect {
@@ -64,6 +72,15 @@ public final class SeriesValues {
     @CanIgnoreReturnValue
     public Effect addValue(long interval, int value, int status, long rank, long commitIndex) {
         int offset = (int) (interval - firstInterval);
+        if (status == ValueStatus.PART_REVISION) {
+            addPartRevision(interval, PartRevision.decodeValue(value, getRevision(rank)));
+            return Effect.REPEATED;
+        }
+        if (ValueStatus.hasMixedRevisions(status ^ statuses[offset])) {
+            // Of the two, the value with one revision may lose its rank, but stays the newest for some parts.
+            long wholeRank = ValueStatus.hasMixedRevisions(status) ? ranks[offset] : rank;
+            addPartRevision(interval, PartRevision.createWhole(getRevision(wholeRank)));
+        }
         boolean hadEnergy = hasEnergy(offset);
         boolean differs = hadEnergy != ValueStatus.hasEnergy(status) || wattHours[offset] != value;
         if (!outranks(rank, commitIndex, ranks[offset], commitIndexes[offset])) {
@@ -74,6 +91,26 @@ public final class SeriesValues {
         ranks[offset] = rank;
         commitIndexes[offset] = commitIndex;
         return hadEnergy && differs ? Effect.REVISED : Effect.COUNTED;
+    }
+
+    public void addPartRevision(long interval, PartRevision part) {
+        if (partsByOffset == null) {
+            partsByOffset = HashMultimap.create();
+        }
+        partsByOffset.put((int) (interval - firstInterval), part);
+    }
+
+    boolean hasPartRevisions(int offset) {
+        return partsByOffset != null && partsByOffset.containsKey(offset);
+    }
+
+    /** Returns revisions that include the newest one of each second of an interval. */
+    List<PartRevision> listRevisions(int offset) {
+        List<PartRevision> parts = new ArrayList<>(partsByOffset == null ? List.of() : partsByOffset.get(offset));
+        if (!ValueStatus.hasMixedRevisions(statuses[offset])) {
+            parts.add(PartRevision.createWhole(getRevision(ranks[offset])));
+        }
+        return parts;
     }
 
     boolean hasEnergy(int offset) {

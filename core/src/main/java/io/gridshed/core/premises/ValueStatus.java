@@ -13,10 +13,14 @@ public final class ValueStatus {
     public static final int ESTIMATED = 2;
     public static final int ACTUAL = 3;
     static final int MAX_INTERVAL_COUNT = 15;
+    /** The whole status of a {@link PartRevision}. */
+    static final int PART_REVISION = 1 << 13;
+
     private static final int COUNT_SHIFT = 2;
     private static final int PHASE_SHIFT = 6;
     private static final int SHARED = 1 << 10;
     private static final int WITHDRAWAL = 1 << 11;
+    private static final int MIXED_REVISIONS = 1 << 12;
 
     private ValueStatus() {}
 
@@ -32,6 +36,15 @@ public final class ValueStatus {
     /** Marks a missing value that ranks as a reading does. Any other missing value, as all that version 4 logged, ranks below every reading. */
     public static int markWithdrawal(int status) {
         return status | WITHDRAWAL;
+    }
+
+    /** Marks a sum whose revision is not that of all of its interval. It is stored with its {@link PartRevision}s. */
+    public static int markMixedRevisions(int status) {
+        return status | MIXED_REVISIONS;
+    }
+
+    static boolean hasMixedRevisions(int status) {
+        return (status & MIXED_REVISIONS) != 0;
     }
 
     static boolean isWithdrawal(int status) {
@@ -56,7 +69,7 @@ public final class ValueStatus {
 
     /** Returns a value that is equal for the intervals of one reading. */
     static int getExtent(int status) {
-        return status & ~(ACTUAL | SHARED | WITHDRAWAL);
+        return status & ~(ACTUAL | SHARED | WITHDRAWAL | MIXED_REVISIONS);
     }
 
     static boolean startsReading(int status, long interval) {

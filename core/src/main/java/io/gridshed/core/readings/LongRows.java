@@ -84,6 +84,10 @@ public final class LongRows {
                 .findFirst();
     }
 
+    public boolean isEmpty() {
+        return rowsByStartAndLength.isEmpty();
+    }
+
     Collection<LongRow> getRows() {
         return rowsByStartAndLength.values();
     }

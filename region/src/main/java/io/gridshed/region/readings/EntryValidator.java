@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.premises.proto.MeterReadings;
@@ -20,6 +22,7 @@ import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Finds what would keep an entry of the readings log from being applied. The answer depends only on the entry and the site's interval. */
 record EntryValidator(ReadingGrid grid) {
@@ -112,14 +115,10 @@ record EntryValidator(ReadingGrid grid) {
             checkId("meter_id", meter.getMeterId());
             meter.getHomes().getPeriodsList().forEach(period -> checkId("home_id", period.getHomeId()));
             for (SeriesChunk chunk : meter.getChunksList()) {
-                checkChunk(
-                        cursor.openChunk(
-                                chunk.getChunk().toByteArray(),
-                                0,
-                                chunk.getChunk().size()),
-                        premisesGrid);
-                packedBytes +=
-                        ReadingBatch.CHUNK_HEADER_BYTES + chunk.getChunk().size();
+                for (ByteString bytes : Iterables.concat(List.of(chunk.getChunk()), chunk.getPartRevisionsList())) {
+                    checkChunk(cursor.openChunk(bytes.toByteArray(), 0, bytes.size()), premisesGrid);
+                    packedBytes += ReadingBatch.CHUNK_HEADER_BYTES + bytes.size();
+                }
             }
         }
         checkArgument(

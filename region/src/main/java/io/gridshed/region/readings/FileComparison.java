@@ -45,6 +45,11 @@ final class FileComparison {
     /** Orders the rows of the batch after all stored ones. */
     private long nextReadingsIndex;
 
+    /** The counted and the repeated rows of the present group. */
+    private final List<AcceptedRow> acceptedRows = new ArrayList<>();
+
+    private record AcceptedRow(Row row, boolean isRepeated) {}
+
     private record ReadKey(int deviceGroup, long partition) {}
 
     /** One row, which covers {@code run.getReadingsPerRow()} intervals from {@code blockOffset}. */
@@ -71,6 +76,8 @@ final class FileComparison {
         groups.forEach((key, group) -> {
             ReadingBlock stored = readStoredBlock(group, source, readingsIndex);
             group.forEach(run -> compareRun(run, stored));
+            acceptedRows.forEach(this::reportIfHidden);
+            acceptedRows.clear();
             if (isCorrection && stored.hasCountingRows()) {
                 // The corrections that replace a long row can lie in two partitions.
                 List<FileRun> nearbyRuns = LongStream.rangeClosed(key.partition() - 1, key.partition() + 1)
@@ -173,23 +180,43 @@ final class FileComparison {
 
     /** Throws if a longer row would still count instead of the corrected {@code row}. */
     private void checkCorrectionCounts(Row row) {
-        Optional<LongRow> enclosing = row.getLongRows()
-                .findEnclosingRow(
-                        row.blockOffset(), row.blockOffset() + row.run().getReadingsPerRow());
+        Optional<String> enclosing = describeEnclosingRow(row);
         if (enclosing.isPresent()) {
-            throw row.run()
-                    .createError(
-                            row.readingOffset(),
-                            "device_id=%s has one reading with interval_start=%s and interval_seconds=%d; correct all of that time"
-                                    .formatted(
-                                            row.run().rows().getDeviceId(),
-                                            Instant.ofEpochMilli(
-                                                    row.stored().getQuery().startMillis()
-                                                            + grid.getStartMillis(enclosing
-                                                                    .get()
-                                                                    .start())),
-                                            enclosing.get().intervalCount() * grid.getIntervalSeconds()));
+            throw row.run().createError(row.readingOffset(), enclosing.get() + "; correct all of that time");
         }
+    }
+
+    /** A hidden row stays stored, and counts once the rest of the longer row's time has readings. */
+    private void reportIfHidden(AcceptedRow accepted) {
+        Row row = accepted.row();
+        describeEnclosingRow(row).ifPresent(enclosing -> {
+            reply.setHiddenCount(reply.getHiddenCount() + 1)
+                    .setHiddenRepeatedCount(reply.getHiddenRepeatedCount() + (accepted.isRepeated() ? 1 : 0));
+            if (reply.getHiddenProblemsCount() < ReadingFileReport.MAX_PROBLEM_COUNT) {
+                reply.addHiddenProblems(
+                        row.run()
+                                .describeProblem(
+                                        row.readingOffset(),
+                                        enclosing
+                                                + ", which counts until shorter readings of at least its quality cover all of that time"));
+            }
+        });
+    }
+
+    /** Describes a longer row that counts instead of {@code row}. */
+    private Optional<String> describeEnclosingRow(Row row) {
+        LongRows longRows = row.getLongRows();
+        if (longRows.isEmpty()) {
+            return Optional.empty();
+        }
+        return longRows.findEnclosingRow(
+                        row.blockOffset(), row.blockOffset() + row.run().getReadingsPerRow())
+                .map(enclosing -> "device_id=%s has one reading with interval_start=%s and interval_seconds=%d"
+                        .formatted(
+                                row.run().rows().getDeviceId(),
+                                Instant.ofEpochMilli(
+                                        row.stored().getQuery().startMillis() + grid.getStartMillis(enclosing.start())),
+                                enclosing.intervalCount() * grid.getIntervalSeconds()));
     }
 
     private void compareRow(Row row) {
@@ -201,12 +228,16 @@ final class FileComparison {
         if (stored == null) {
             reply.setCountedCount(reply.getCountedCount() + 1);
             collectRow(counted, row);
+            acceptedRows.add(new AcceptedRow(row, /* isRepeated= */ false));
             return;
         }
         boolean isPossible = ReadingFlags.isUsable(stored.flags());
         boolean isEstimateOfActual = row.isEstimate() && (stored.flags() & ReadingFlags.ESTIMATED) == 0;
         if (isPossible && (isEstimateOfActual || stored.wattHours() == row.wattHours())) {
             reply.setRepeatedCount(reply.getRepeatedCount() + 1);
+            if (!isEstimateOfActual) {
+                acceptedRows.add(new AcceptedRow(row, /* isRepeated= */ true));
+            }
         } else {
             reportConflict(
                     row,

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.MeterTable;
+import io.gridshed.core.premises.PartRevision;
 import io.gridshed.core.premises.RegisterValues;
 import io.gridshed.core.premises.SeriesValues;
 import io.gridshed.core.premises.SeriesValues.Effect;
@@ -56,6 +59,11 @@ final class PremisesComparison {
         /** Returns why a reading from {@code startMillis} to {@code endMillis} cannot be stored, or null if it can. */
         @Nullable
         String findRejection(long startMillis, long endMillis);
+
+        /** Returns how the report counts the rejected reading from {@code startMillis}, or null for "rejected". */
+        default @Nullable Effect findEffect(long startMillis) {
+            return null;
+        }
     }
 
     /** @param position in the batch */
@@ -142,11 +150,11 @@ final class PremisesComparison {
                         startMillis + grid.getStartMillis(ValueStatus.getIntervalCount((int) cursor.getIndex()));
                 String previousRejection = rejection;
                 rejection = check.findRejection(startMillis, readingEndMillis);
-                if (rejection != null && !chunk.getIsCopy() && hasEnergy((int) cursor.getIndex())) {
-                    reply.setRejectedCount(reply.getRejectedCount() + 1);
-                    if (previousRejection == null || reply.getProblemsCount() == 0) {
-                        addProblem(meter, chunk, startMillis, rejection);
-                    }
+                boolean isReading = !chunk.getIsCopy() && hasEnergy((int) cursor.getIndex());
+                if (rejection != null
+                        && countRejection(check.findEffect(startMillis), isReading)
+                        && (!rejection.equals(previousRejection) || reply.getProblemsCount() == 0)) {
+                    addProblem(meter, chunk, startMillis, rejection);
                 }
             }
             while (rejection == null
@@ -158,10 +166,26 @@ final class PremisesComparison {
         finishPart(chunk, parts);
     }
 
+    /** Returns whether the rejection is a problem. A conflict is one for a missing value and a copy too. */
+    private boolean countRejection(@Nullable Effect effect, boolean isReading) {
+        if (isReading && effect == null) {
+            reply.setRejectedCount(reply.getRejectedCount() + 1);
+        } else if (isReading && effect != null) {
+            countEffect(effect);
+        }
+        return effect == null ? isReading : effect == Effect.CONFLICTED;
+    }
+
     private void finishPart(SeriesChunk chunk, List<SeriesChunk> parts) {
         if (retainedValues.getReadingCount() > 0) {
+            ReadingChunk retained = retainedValues.build();
+            Range<Long> timeRange = Range.closedOpen(retained.getFirstIntervalStartMillis(), retained.getEndMillis());
             parts.add(chunk.toBuilder()
-                    .setChunk(ByteString.copyFrom(retainedValues.build().getEncoded()))
+                    .setChunk(ByteString.copyFrom(retained.getEncoded()))
+                    .clearPartRevisions()
+                    .addAllPartRevisions(Iterables.filter(
+                            chunk.getPartRevisionsList(),
+                            part -> timeRange.contains(PartRevision.getIntervalStartMillis(part))))
                     .build());
         }
     }
@@ -194,12 +218,21 @@ final class PremisesComparison {
             // Whether an export can be stored depends on the import, which has a lower code.
             for (SeriesChunk whole : ImmutableList.sortedCopyOf(
                     Comparator.comparingInt(SeriesChunk::getSeriesCode), meter.getChunksList())) {
-                for (SeriesChunk chunk : removeErasingExports(meter, whole, getRegister)) {
+                RevisionCheck revisions =
+                        batch.getIsCorrection() ? null : new RevisionCheck(whole, getRegister.apply(whole), grid);
+                List<SeriesChunk> parts = new ArrayList<>();
+                if (revisions == null) {
+                    parts.addAll(removeErasingExports(meter, whole, getRegister));
+                } else {
+                    addStorableParts(meter, whole, revisions, parts);
+                }
+                for (SeriesChunk chunk : parts) {
                     addedChunks.add(new AddedChunk(chunk, new ArrayList<>()));
-                    if (addChunk(
+                    boolean hasEffect = addChunk(
                             chunk,
                             getSeries.apply(chunk.getSeriesCode()),
-                            addedChunks.getLast().readings())) {
+                            addedChunks.getLast().readings());
+                    if (hasEffect || (revisions != null && revisions.hasNewerPart())) {
                         reduced.addChunks(chunk);
                     }
                 }
@@ -214,7 +247,7 @@ final class PremisesComparison {
     /** Rejects the corrected exports that would replace net energy. An import of the same correction has already replaced it. */
     private List<SeriesChunk> removeErasingExports(
             MeterReadings meter, SeriesChunk chunk, Function<SeriesChunk, RegisterValues> getRegister) {
-        if (!batch.getIsCorrection() || Channel.fromSeriesCode(chunk.getSeriesCode()) != Channel.EXPORT) {
+        if (Channel.fromSeriesCode(chunk.getSeriesCode()) != Channel.EXPORT) {
             return List.of(chunk);
         }
         RegisterValues register = getRegister.apply(chunk);
@@ -232,6 +265,9 @@ final class PremisesComparison {
 
     /** Appends to {@code readings}, and returns whether any value counts in its series. One that does not count now never will. */
     private boolean addChunk(SeriesChunk chunk, SeriesValues values, List<AddedReading> readings) {
+        chunk.getPartRevisionsList()
+                .forEach(part -> values.addPartRevision(
+                        grid.getInterval(PartRevision.getIntervalStartMillis(part)), PartRevision.decodeChunk(part)));
         boolean hasEffect = false;
         long readingStart = openChunk(chunk);
         Effect effect = Effect.REPEATED;

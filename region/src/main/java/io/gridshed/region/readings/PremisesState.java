@@ -130,11 +130,10 @@ final class PremisesState implements PremisesSource {
                 cursor.openChunk(bytes, 0, bytes.length);
                 long endInterval =
                         series.grid.getInterval(cursor.getFirstIntervalStartMillis()) + cursor.getReadingCount();
-                chunks.addChunk(
-                        tables.meters().extendSeries(meterIndex, chunk.getSeriesCode(), endInterval),
-                        bytes,
-                        0,
-                        bytes.length);
+                int seriesIndex = tables.meters().extendSeries(meterIndex, chunk.getSeriesCode(), endInterval);
+                chunks.addChunk(seriesIndex, bytes, 0, bytes.length);
+                chunk.getPartRevisionsList()
+                        .forEach(part -> chunks.addChunk(seriesIndex, part.toByteArray(), 0, part.size()));
             }
         }
         if (!chunks.isEmpty()) {
