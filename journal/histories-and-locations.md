@@ -48,10 +48,15 @@ a node that still uses it can move a partition there, which `--verify` reports a
 
 ## What no surviving copy has
 
-Both were decided by reasoning, and have a test in `SiteLossTest` that is expected to fail.
+Each has a test in `SiteLossTest` that is expected to fail.
 
-**A lost region's own cancels and exemptions.** A region that reaches neither the archive nor the center must still acknowledge them, and then has the only copy. Answering `pending` would break that promise, and save nothing.
+**A lost region's own cancels and exemptions.** A region that reaches neither the archive nor the center must still acknowledge them (P9), and then has the only copy.
+Take two such runs that differ only in one exemption. After the loss of the disks, the center and the archive are equal in both, so no restore can tell them apart. Answering `pending` would break P9, and save nothing.
 So the rebuild cancels every begun event, and requires `--exemptions-reconciled`.
 
-**A revocation after a backup.** A return to the backup cannot tell a revoked token from a valid one. Revoking the listed tokens would miss those that were issued and revoked later, since nodes need no list to accept one.
+**A revocation after a backup.** A return to the backup has the same inputs whether or not a token was revoked later, so it refuses either every earlier token or no such one. Revoking the listed tokens would miss those that were issued and revoked later, since nodes need no list to accept one.
 Only a new token secret covers both. If the restore retired the old one itself, the grid operator's and the call center's tokens would stop with it, so it remains the operator's step.
+
+**The changes of an unreachable region, at a restore of the center.** The center acknowledges an exemption or a cancel once the regions concerned have it, without its archive. One region can thus have the only copy.
+A restore that left out that region was tried on the state machines, and its center lacked an acknowledged exemption. It would list the home as unprotected, and enroll its later devices so.
+The region's archive is no substitute: it lags, and reading it fences nothing, so a delayed message of the lost center could still start an event that the new one does not know. The region keeps running its events meanwhile, and one that is gone for good is restored with the center.

@@ -14,8 +14,8 @@ exemptions and reuses sequence numbers. A center reuses outbox sequences, so a c
 | The center's log records the index in each answer to a delivery | **Chosen.** The entries exist already, so it costs one field. The status call that runs every second compares it. |
 | Also record the index periodically | Not built. It would catch lost rounds too, for a steady stream of entries. |
 
-The finding is committed, because the evidence disappears as soon as the site's log has grown past the old position. A rolled-back cell is only reported:
-stopping deliveries would also stop cancels. A rolled-back center stops delivering registry changes, so that they are `pending` rather than falsely acknowledged.
+The finding is committed, because the evidence disappears as soon as the site's log has grown past the old position. A rolled-back cell still gets deliveries,
+since stopping them would also stop cancels, and it [cancels its own events](bugs/old-disks-keep-curtailing.md) if its archive shows the rollback. A rolled-back center stops delivering registry changes, so that they are `pending` rather than falsely acknowledged.
 
 ## A wrong turn
 

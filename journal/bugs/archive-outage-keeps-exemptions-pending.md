@@ -14,4 +14,12 @@
 
 **What failed.** A check of writes was rejected by reasoning: only a leader writes heartbeats, so a full archive would pass the leadership around.
 
-**Not fixed.** An exemption behind an import or move that was committed just as the outage began takes effect, but stays `pending`. Acknowledging its early copy needs a proof that no waiting item concerns its homes. That was not attempted.
+**Not fixed.** An exemption behind an import or move that was committed just as the outage began takes effect, but stays `pending`. `SiteLossTest.acknowledgesAnExemptionBehindAnUndeliveredImportOfAnotherHome` is expected to fail.
+If the waiting import adds a device to the home, `pending` is right, since the cell cannot learn of that device. For the other cases, two ways to acknowledge the early copy were tried on the state machines:
+
+| Attempt | Result |
+|---|---|
+| The copy as it is, which names only devices | A center that was lost during the outage recovered the exemption without its home, and a device that was then enrolled there was not exempt. That breaks P6 |
+| A copy that also names the homes | The restore was right. But a device that the waiting import takes out of the home stayed exempt in the cell alone (`CenterRegistryTest.appliesAnEarlyCopyOfAnExemptionToExactlyTheDevicesThatItCovers`) |
+
+A cell could take the homes only if its devices in them equal the center's. That needs a second kind of confirmation in both logs, and a rule for a regional removal before the item's arrival. It was not built.

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls every RPC method of real nodes with every kind of certificate. */
 class RpcAccessTest {
@@ -162,6 +163,30 @@ class RpcAccessTest {
         assertThat(findAcceptedCallers(nodeId, port, List.of(prefix + "GetStatus"))
                         .values())
                 .containsExactly(Set.of(nodeId, "west-1"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A node cannot tell a removed node from a new one", withExceptions = AssertionError.class)
+    void refusesALogsStatusToAnUnlistedNode() {
+        String method = "gridshed.replication.Peer.north-control/GetStatus";
+
+        assertThat(findAcceptedCallers("north-1", NodePort.CONTROL_LOG, List.of(method))
+                        .get(method))
+                .doesNotContain("west-1");
+    }
+
+    @Test
+    void answersACenterOfAnotherVersionAsACutOffRegionWould() {
+        NodeConfig node = cluster.config.getNode("north-1");
+        ManagedChannel channel = Grpc.newChannelBuilderForAddress(
+                        node.host(), node.getPort(NodePort.RPC), CREDENTIALS.get("center-1"))
+                .build();
+
+        Status status = callWithoutMessage(channel, "gridshed.readings.v5.RegionReadingsService/CheckReadings");
+
+        channel.shutdownNow();
+        assertThat(status.getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(status.getDescription()).contains("node=north-1", "another version");
     }
 
     private static TlsChannelCredentials.Builder trustCluster() throws IOException {

@@ -438,6 +438,47 @@ class SiteLossTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Only the unreachable cell has the exemption", withExceptions = AssertionError.class)
+    void restoresTheCenterWithoutAnUnreachableCell() {
+        center.importDevices("north", "h1", "d1");
+        center.deliverAllItems();
+        center.archiveCenter();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("medical").addDeviceIds("d1")));
+        center.deliverAllItems();
+        verify(center.isExempt("north", "d1"), "device_id=d1 is not exempt before the loss");
+
+        center.recoverCenter(Map.of("south", center.getCell("south"), "west", center.getCell("west")), Set.of());
+
+        assertThat(center.state.getRestrictions().findRestriction("medical")).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An early copy names no home, so a restored center could not recover the exemption from it",
+            withExceptions = AssertionError.class)
+    void acknowledgesAnExemptionBehindAnUndeliveredImportOfAnotherHome() {
+        center.importDevices("north", "h1", "d1");
+        center.deliverAllItems();
+        center.importDevices("north", "h2", "d2");
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("medical").addHomeIds("h1")));
+
+        center.sendChange(
+                "north",
+                center.state
+                        .getMessages()
+                        .createEarlyCopy(
+                                center.state.getOutbox().listUrgentItems("north", 0),
+                                center.state.getCells().getFence("north")));
+
+        verify(center.isExempt("north", "d1"), "The early copy has no effect");
+        assertThat(center.getProgress(decision).effectiveRegions()).contains("north");
+    }
+
+    @Test
     void reusesNoPaymentRunNumberAfterARestoreFromAnOldCopyOfTheArchive() {
         List<SnapshotRecord> oldCopy = center.state.captureSnapshot().toList();
         OperatorRequest.Builder request = OperatorRequest.newBuilder();

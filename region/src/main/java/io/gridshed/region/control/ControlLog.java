@@ -13,6 +13,7 @@ import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.OwnershipEnds;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -23,6 +24,7 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EntryFragment;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -83,6 +85,7 @@ public final class ControlLog implements ControlPlane {
     private volatile BooleanSupplier isRetired = () -> false;
     private CompletableFuture<?> optOutAppend = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> sendWindowAppend = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> conflictCancelAppend = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> timeAppend = CompletableFuture.completedFuture(null);
 
     /** @param log drives {@code state} through a {@link ControlStateMachine} */
@@ -276,6 +279,9 @@ public final class ControlLog implements ControlPlane {
             optOutAppend = logFailure("opt-outs", appendQueuedOptOuts());
         }
         adjustSendWindow();
+        if (conflictCancelAppend.isDone() && isLeader() && conflictsWithArchive()) {
+            cancelOpenEvents();
+        }
         boolean isInDoubt = clock.isElapsedTimeInDoubt();
         AdvanceTimeEntry advance = AdvanceTimeEntry.newBuilder()
                 .setIsElapsedTimeInDoubt(isInDoubt)
@@ -286,6 +292,18 @@ public final class ControlLog implements ControlPlane {
             timeAppend = logFailure(
                     "a time advance",
                     appendEntry(entry -> entry.setAdvanceTime(advance)).thenRun(clock::clearDoubt));
+        }
+    }
+
+    /** A cell that lacks archived entries may lack exemptions, and a cut-off one gets no cancel from the center. */
+    private void cancelOpenEvents() {
+        if (state.getEvents().stream().anyMatch(RegionEvent::isOpen)) {
+            LocalAction.Builder action = LocalAction.newBuilder()
+                    .setRequestId("archive-conflict-" + state.getAppliedIndex())
+                    .setPrincipal("archive")
+                    .setReason("The cell lacks entries that its archive has")
+                    .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true).setIsRampLimited(true));
+            conflictCancelAppend = logFailure("a cancel", appendEntry(entry -> entry.setLocalAction(action)));
         }
     }
 

@@ -68,6 +68,18 @@ class ControlLogTest {
     }
 
     @Test
+    void cancelsItsEventsOnceWithoutTheCenterIfItLacksArchivedEntries() {
+        control.addDependentLog(Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> true));
+
+        advanceTime(Duration.ofSeconds(1));
+        advanceTime(Duration.ofSeconds(1));
+
+        assertThat(state.getShadows().isCurtailment(0)).isFalse();
+        assertThat(state.findEvent("E1").orElseThrow().isCancelledLocally()).isTrue();
+        assertThat(state.getLastAuditSequence()).isOne();
+    }
+
+    @Test
     void holdsChangeThatOvertakesItsPredecessor() {
         var overtaking = control.applyRegistryChange(
                 createEnrollment(9, 5).toBuilder().setPreviousSequence(7).build());

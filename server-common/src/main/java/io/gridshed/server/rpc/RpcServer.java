@@ -55,6 +55,7 @@ public final class RpcServer implements AutoCloseable {
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         var builder = NettyServerBuilder.forAddress(node.getBindAddress(NodePort.RPC), credentials)
                 .executor(executor)
+                .fallbackHandlerRegistry(new UnknownMethodRegistry(node.id()))
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true);
