@@ -30,6 +30,7 @@ A narrower scope gives one region's share to others. If the first is cut off, it
 | **Lower first only above the threshold** | Taken. `DeferredIncreases` caps each rising share at its old fraction of the target. The entry that confirms the last decrease adds a revision without the caps |
 
 The rule needs no knowledge of partitions. It costs one more delivery, and a shortfall for as long as the region that loses its share is cut off, during which that region sheds on.
+The [rebalancer's moves](bugs/rebalanced-share-counts-twice.md) follow the same rule.
 
 ## Cost
 
@@ -38,7 +39,6 @@ The bound is above the true load. An event that fills another's gap, or that fol
 ## Limits
 
 - It bounds targets, not measured power. The controller's overshoot is not counted.
-- The rebalancer's moves between regions are not counted while they are pending.
 
 ## Evidence
 

@@ -1,5 +1,8 @@
 package io.gridshed.center.reconciliation;
 
+import io.gridshed.center.service.ApprovalSettings;
+import io.gridshed.client.config.ClusterConfig;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -29,10 +32,12 @@ final class ShareRebalancer {
     /** This many events are reviewed in one round trip. It is well below the reads that a region's node queues. */
     private static final int CONCURRENT_EVENT_COUNT = 32;
 
+    private final Supplier<ClusterConfig> getConfig;
     private final CenterReplica replica;
     private final RegionLinks links;
 
-    ShareRebalancer(CenterReplica replica, RegionLinks links) {
+    ShareRebalancer(Supplier<ClusterConfig> getConfig, CenterReplica replica, RegionLinks links) {
+        this.getConfig = getConfig;
         this.replica = replica;
         this.links = links;
     }
@@ -74,7 +79,7 @@ final class ShareRebalancer {
         appends.forEach(Futures::awaitResult);
     }
 
-    private static Optional<RebalanceShares> planShares(EventRecord event, Map<String, RegionEventStatus> statuses) {
+    private Optional<RebalanceShares> planShares(EventRecord event, Map<String, RegionEventStatus> statuses) {
         Map<String, RegionShares.RegionLoad> loads = new TreeMap<>();
         event.getSharesMap().forEach((region, share) -> {
             RegionEventStatus status = statuses.getOrDefault(region, RegionEventStatus.getDefaultInstance());
@@ -89,11 +94,8 @@ final class ShareRebalancer {
                     RegionShares.RegionLoad.fromRound(
                             share.getWatts(), status.getSpec(), measurement, status.getPlan(), isAdjustable));
         });
-        return RegionShares.rebalanceShares(loads)
-                .map(shares -> RebalanceShares.newBuilder()
-                        .setEventId(event.getEventId())
-                        .setBaseRevision(event.getRevision())
-                        .putAllShareWatts(shares)
-                        .build());
+        RebalanceShares.Builder request = RebalanceShares.newBuilder().setEventId(event.getEventId()).setBaseRevision(event.getRevision());
+        ApprovalSettings.readSettings(getConfig.get()).findThresholdWatts().ifPresent(request::setThresholdWatts);
+        return RegionShares.rebalanceShares(loads).map(shares -> request.putAllShareWatts(shares).build());
     }
 }

@@ -1,5 +1,8 @@
 package io.gridshed.center.service;
 
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.center.DeferredIncreases;
+import io.gridshed.core.center.ApprovalThreshold;
 import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.format.InvalidInputException;
@@ -22,7 +25,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides an amend as the state machine would, without committing it, and finds the capacity for its result. */
-record AmendPreviewer(CenterReplica replica, EventQuoter quoter) {
+record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSettings approvalSettings) {
     /** What the regions can hold, and the homes that a target needs. */
     record Capacity(double megawatts, @Nullable Long homeCount, boolean isPlanned) {}
 
@@ -40,7 +43,11 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter) {
                     ? ProblemType.CONFIRMATION_REQUIRED.createException(refusal.getDetail())
                     : new InvalidInputException(refusal.getDetail());
         }
-        EventRecord amended = decision.getEvents(0);
+        Double approvalTotalMw = quoter.findApprovalTotalMw(decision.getEvents(0), amend.getIsScopeNarrowed());
+        EventRecord amended = approvalTotalMw == null ? deferIncreases(decision.getEvents(0), amend, status) : decision.getEvents(0);
+        long deferredWatts = amended.getSharesMap().values().stream()
+                .mapToLong(share -> share.getWatts() - DeferredIncreases.getGrantedWatts(amended, share))
+                .sum();
         double peakMw = RegionViews.toMegawatts(EventSteps.findPeakWatts(EventSchedules.listSteps(amended), nowMillis));
         Optional<Capacity> capacity;
         if (!status.unreachableRegions().isEmpty()) {
@@ -59,9 +66,21 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter) {
                 CommandedLoad.resolveLimitPercent(amended.getCommandLimitPercent()),
                 capacity.map(Capacity::megawatts).orElse(null),
                 capacity.filter(Capacity::isPlanned).isPresent(),
-                capacity.map(known -> Math.max(0, peakMw - known.megawatts())).orElse(0.0),
+                capacity.map(known -> Math.max(0, peakMw - known.megawatts())).orElse(peakMw * deferredWatts / Math.max(1, amended.getTargetWatts())),
                 capacity.map(Capacity::homeCount).orElse(null),
-                quoter.findApprovalTotalMw(amended, amend.getIsScopeNarrowed()));
+                approvalTotalMw);
+    }
+
+    /** Defers the increases that would wait for an unreachable region. Other regions confirm their decreases with the amend. */
+    private EventRecord deferIncreases(EventRecord amended, AmendEvent amend, EventStatus status) {
+        return approvalSettings
+                .findThresholdWatts()
+                .map(thresholdWatts -> replica.readState(state -> ApprovalThreshold.deferIncreases(
+                        state.getEvents(), amended, amend.getIsScopeNarrowed(), thresholdWatts, replica.getEarliestEpochMillis())))
+                .filter(deferred -> status.unreachableRegions().stream()
+                        .map(region -> deferred.getSharesOrDefault(region, Share.getDefaultInstance()))
+                        .anyMatch(DeferredIncreases::isDecreaseUnconfirmed))
+                .orElse(amended);
     }
 
     /** A region follows the hard end of an earlier revision only until the amend reaches it. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     that suits one utility would stop another's automated dispatch (journal/second-approver.md). Set it in production.
  * @param timeout how long a request awaits its approval
  */
-record ApprovalSettings(@Nullable Double thresholdMw, Duration timeout) {
-    ApprovalSettings {
+public record ApprovalSettings(@Nullable Double thresholdMw, Duration timeout) {
+    public ApprovalSettings {
         checkArgument(thresholdMw == null || thresholdMw >= 0, "threshold_mw=%s must not be negative", thresholdMw);
         checkArgument(
                 timeout != null && timeout.isPositive() && timeout.toDays() < 7,
@@ -25,12 +25,15 @@ record ApprovalSettings(@Nullable Double thresholdMw, Duration timeout) {
                 timeout);
     }
 
-    static ApprovalSettings readSettings(ClusterConfig config) {
+    public static ApprovalSettings readSettings(ClusterConfig config) {
         return config.getSettings("approval", ApprovalSettings.class, new ApprovalSettings(null, Duration.ofHours(1)));
     }
 
+    public Optional<Long> findThresholdWatts() {
+        return Optional.ofNullable(thresholdMw).map(RegionViews::toWatts);
+    }
+
     Optional<ApprovalRule.Builder> createRule() {
-        return Optional.ofNullable(thresholdMw)
-                .map(megawatts -> ApprovalRule.newBuilder().setThresholdWatts(RegionViews.toWatts(megawatts)));
+        return findThresholdWatts().map(watts -> ApprovalRule.newBuilder().setThresholdWatts(watts));
     }
 }

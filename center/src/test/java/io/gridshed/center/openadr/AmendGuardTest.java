@@ -1,5 +1,6 @@
 package io.gridshed.center.openadr;
 
+import io.gridshed.client.operator.AmendPreview;
 import static io.gridshed.center.openadr.TestCenter.START;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,6 +160,27 @@ class AmendGuardTest {
         assertAcknowledged("scope: {regions: [north]}");
 
         assertThat(getStatus().unmeasuredRegions()).containsExactly("north");
+    }
+
+    @Test
+    void previewsTheShareThatACutOffRegionKeepsAsAShortfall(@TempDir Path directory) throws IOException {
+        center.close();
+        center = new TestCenter(directory, "client_name: gridshed", 2, "threshold_mw: 1");
+        createEvent("target_mw: 1, end: @60");
+        String fields = "scope: {regions: [north]}";
+        AmendRequest request = parseRequest(fields, AmendRequest.class);
+        assertThat(center.services.events().previewAmend(EVENT_ID, request).event().sharesMw())
+                .containsEntry("north", 1.0);
+        center.secondRegion.setCutOff(true);
+        center.secondRegion.isEventStatusFailing = true;
+
+        AmendPreview preview = center.services.events().previewAmend(EVENT_ID, request);
+
+        assertThat(preview.event().sharesMw()).containsEntry("north", 0.5);
+        assertThat(preview.shortfallMw()).isEqualTo(0.5);
+        amendEvent(fields);
+        assertThat(getStatus().event().sharesMw()).isEqualTo(preview.event().sharesMw());
+        assertThat(getStatus().shortfallMw()).isEqualTo(preview.shortfallMw());
     }
 
     /** The whole share returns evenly over the restore window. */

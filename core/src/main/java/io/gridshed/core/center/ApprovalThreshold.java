@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Computes the total that the approval threshold applies to, for one creation or amend. */
-final class ApprovalThreshold {
+public final class ApprovalThreshold {
     private ApprovalThreshold() {}
 
     /**
@@ -32,7 +32,7 @@ final class ApprovalThreshold {
      * Returns {@code revised}, which needs no approval, as it is stored. A region can be cut off unnoticed and keep its share, so
      * above {@code thresholdWatts} the others take that share over only once it has confirmed.
      */
-    static EventRecord deferIncreases(
+    public static EventRecord deferIncreases(
             EventTable events, EventRecord revised, boolean isScopeNarrowed, long thresholdWatts, long nowMillis) {
         return events.findEvent(revised.getEventId())
                 .filter(current -> DeferredIncreases.hasDeferredIncrease(current)

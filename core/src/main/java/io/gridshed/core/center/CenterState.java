@@ -251,7 +251,7 @@ public final class CenterState {
             }
             case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered(), nowMillis);
             case EVENTS_FINISHED -> recordFinishes(entry.getEventsFinished());
-            case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
+            case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares(), earliestMillis);
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
             case MERGE_LOCAL_ACTION -> new LocalActionMerger(this).mergeAction(entry.getMergeLocalAction());

@@ -33,7 +33,10 @@ public final class DeferredIncreases {
                     (double) getGrantedWatts(current, current.getSharesOrDefault(region, Share.getDefaultInstance()))
                             / Math.max(1, current.getTargetWatts());
             double increaseWatts = share.getWatts() - heldFraction * revised.getTargetWatts();
-            if (share.getRevision() == revised.getRevision() && Math.abs(increaseWatts) > TOLERANCE_WATTS) {
+            if (EventTable.isClosed(share) && !hasDeferredIncrease(current)) {
+                // No increase depends on a decrease that the region refused earlier.
+                deferred.putShares(region, share.toBuilder().clearDecreaseRevision().build());
+            } else if (share.getRevision() == revised.getRevision() && Math.abs(increaseWatts) > TOLERANCE_WATTS) {
                 deferred.putShares(
                         region,
                         (increaseWatts > 0
@@ -47,8 +50,14 @@ public final class DeferredIncreases {
 
     /** Returns {@code event} with a revision that grants the deferred increases, once every decrease is applied. */
     static EventRecord grantIncreases(EventRecord event) {
-        if (event.getIsCancelled() || !hasDeferredIncrease(event) || hasUnconfirmedDecrease(event)) {
+        if (event.getIsCancelled() || !hasDeferredIncrease(event)) {
             return event;
+        }
+        if (hasUnconfirmedDecrease(event)) {
+            boolean isRefused = event.getSharesMap().values().stream()
+                    .filter(DeferredIncreases::isDecreaseUnconfirmed)
+                    .allMatch(EventTable::isClosed);
+            return isRefused ? discardIncreases(event) : event;
         }
         EventRecord.Builder granted = event.toBuilder().setRevision(event.getRevision() + 1);
         event.getSharesMap().forEach((region, share) -> {
@@ -71,8 +80,24 @@ public final class DeferredIncreases {
     }
 
     /** A region that refuses its decrease has cancelled or ended the event, and such a share is not redistributed. */
+    private static EventRecord discardIncreases(EventRecord event) {
+        EventRecord.Builder discarded = event.toBuilder();
+        event.getSharesMap()
+                .forEach((region, share) -> discarded.putShares(
+                        region,
+                        share.toBuilder()
+                                .setWatts(getGrantedWatts(event, share))
+                                .clearMaxTargetFraction()
+                                .clearDecreaseRevision()
+                                .build()));
+        return discarded.build();
+    }
+
     private static boolean hasUnconfirmedDecrease(EventRecord event) {
-        return event.getSharesMap().values().stream()
-                .anyMatch(share -> share.getAppliedRevision() < share.getDecreaseRevision());
+        return event.getSharesMap().values().stream().anyMatch(DeferredIncreases::isDecreaseUnconfirmed);
+    }
+
+    public static boolean isDecreaseUnconfirmed(Share share) {
+        return share.getAppliedRevision() < share.getDecreaseRevision();
     }
 }

@@ -362,7 +362,7 @@ public final class EventTable {
                 .toList();
     }
 
-    void rebalanceShares(RebalanceShares request) {
+    void rebalanceShares(RebalanceShares request, long nowMillis) {
         planRampShares(request).forEach(this::putEvent);
         EventRecord current = findEvent(request.getEventId()).orElse(null);
         if (current == null || current.getRevision() != request.getBaseRevision() || current.getIsCancelled()) {
@@ -380,7 +380,14 @@ public final class EventTable {
         }
         EventRecord.Builder event = current.toBuilder().setRevision(current.getRevision() + 1);
         changes.forEach((region, watts) -> reviseShare(current, event, region, watts));
-        putEvent(event.build());
+        if (!request.hasThresholdWatts()) {
+            putEvent(event.build());
+            return;
+        }
+        // A region counts toward the threshold with its previous share until it has confirmed.
+        RefusedAmends.saveValues(current, event);
+        putEvent(ApprovalThreshold.deferIncreases(
+                this, event.build(), /* isScopeNarrowed= */ false, request.getThresholdWatts(), nowMillis));
     }
 
     private static EventRecord replaceFeederFractions(EventRecord current, Map<String, FeederFractions> fractions) {

@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.center.proto.RebalanceShares;
+import java.util.Collections;
 import static io.gridshed.core.center.CenterFixture.REGIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +61,16 @@ class ApprovalThresholdPropertyTest {
     @ParameterizedTest
     @MethodSource("streamSeeds")
     void curtailsAtMostTheThresholdWithoutAnApproval(long seed) {
+        runSeed(seed, () -> {});
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void curtailsAtMostTheThresholdWhileSharesAreRebalanced(long seed) {
+        runSeed(seed, this::rebalanceRandomShares);
+    }
+
+    private void runSeed(long seed, Runnable backgroundTask) {
         random.setSeed(seed * 0x9E3779B97F4A7C15L);
         REGIONS.forEach(this::enrollDevices);
         createEvent();
@@ -66,6 +78,7 @@ class ApprovalThresholdPropertyTest {
                 .as("A single event below the threshold is not held")
                 .hasSize(1);
         for (int stepIndex = 0; stepIndex < 200; stepIndex++) {
+            backgroundTask.run();
             runAction();
             for (String region : REGIONS) {
                 advanceCell(region);
@@ -89,18 +102,7 @@ class ApprovalThresholdPropertyTest {
 
     @Test
     void curtailsAtMostTheThresholdIfAScopeNarrowsBeforeAPartitionIsNoticed() {
-        REGIONS.forEach(this::enrollDevices);
-        CreateEvent.Builder creation = CreateEvent.newBuilder();
-        REGIONS.forEach(region -> creation.putCapacityWatts(region, 1e8));
-        creation.getEventBuilder()
-                .setEventId("E0")
-                .setStartMillis(center.nowMillis)
-                .setEndMillis(center.nowMillis + 3_600_000)
-                .setTargetWatts(THRESHOLD_DEVICE_COUNT * DEVICE_WATTS);
-        submitRequest(OperatorRequest.newBuilder().setCreateEvent(creation), THRESHOLD_DEVICE_COUNT);
-        eventIds.add("E0");
-        REGIONS.forEach(center::deliverEvents);
-        REGIONS.forEach(region -> runRound(region, 0));
+        createEventAtTheThreshold();
 
         // West receives nothing until the link heals.
         AmendEvent.Builder amend = AmendEvent.newBuilder().setEventId("E0");
@@ -136,6 +138,71 @@ class ApprovalThresholdPropertyTest {
         center.deliverEvents("north", "south");
         REGIONS.forEach(region -> runRound(region, 0));
         assertThat(REGIONS.stream().map(this::countCurtailedDevices)).containsExactly(12L, 12L, 0L);
+    }
+
+    @Test
+    void redistributesNoShareThatARegionCancelledBeforeItsDecrease() {
+        createEventAtTheThreshold();
+        center.applyLocalAction(
+                "west", LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E0")));
+
+        moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "west", "north");
+        REGIONS.forEach(center::deliverEvents);
+        center.deliverEvents("north");
+
+        EventRecord event = center.state.getEvents().findEvent("E0").orElseThrow();
+        assertThat(event.getSharesOrThrow("north").getWatts()).isEqualTo(10 * DEVICE_WATTS);
+        assertThat(DeferredIncreases.hasDeferredIncrease(event)).isFalse();
+    }
+
+    /** A region has answered the rebalancer, and can be cut off before the new share reaches it. */
+    private void rebalanceRandomShares() {
+        EventRecord event = center.state
+                .getEvents()
+                .findEvent(eventIds.get(random.nextInt(eventIds.size())))
+                .orElseThrow();
+        List<String> regions = new ArrayList<>(REGIONS);
+        regions.removeIf(region -> cutOffRegions.contains(region) || !event.containsShares(region));
+        regions.removeIf(region -> EventTable.isUndelivered(event.getSharesOrThrow(region))
+                || EventTable.isClosed(event.getSharesOrThrow(region))
+                || event.getSharesOrThrow(region).getIsOutOfScope());
+        if (regions.size() < 2
+                || center.nowMillis >= event.getEndMillis()
+                || DeferredIncreases.hasDeferredIncrease(event)
+                || random.nextInt(4) > 0) {
+            return;
+        }
+        Collections.shuffle(regions, random);
+        moveShare(event, regions.get(0), regions.get(1));
+        if (random.nextBoolean()) {
+            cutOffRegions.add(regions.get(0));
+        }
+    }
+
+    private void moveShare(EventRecord event, String sourceRegion, String targetRegion) {
+        long movedWatts = event.getSharesOrThrow(sourceRegion).getWatts() / 2;
+        center.applyEntry(CenterEntry.newBuilder()
+                .setRebalanceShares(RebalanceShares.newBuilder()
+                        .setEventId(event.getEventId())
+                        .setBaseRevision(event.getRevision())
+                        .setThresholdWatts(THRESHOLD_DEVICE_COUNT * DEVICE_WATTS)
+                        .putShareWatts(sourceRegion, event.getSharesOrThrow(sourceRegion).getWatts() - movedWatts)
+                        .putShareWatts(targetRegion, event.getSharesOrThrow(targetRegion).getWatts() + movedWatts)));
+    }
+
+    private void createEventAtTheThreshold() {
+        REGIONS.forEach(this::enrollDevices);
+        CreateEvent.Builder creation = CreateEvent.newBuilder();
+        REGIONS.forEach(region -> creation.putCapacityWatts(region, 1e8));
+        creation.getEventBuilder()
+                .setEventId("E0")
+                .setStartMillis(center.nowMillis)
+                .setEndMillis(center.nowMillis + 3_600_000)
+                .setTargetWatts(THRESHOLD_DEVICE_COUNT * DEVICE_WATTS);
+        submitRequest(OperatorRequest.newBuilder().setCreateEvent(creation), THRESHOLD_DEVICE_COUNT);
+        eventIds.add("E0");
+        REGIONS.forEach(center::deliverEvents);
+        REGIONS.forEach(region -> runRound(region, 0));
     }
 
     private void enrollDevices(String region) {
