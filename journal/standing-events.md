@@ -31,5 +31,4 @@ The deterministic simulation knew no event `ID-2` either, and failed in seed 14.
 
 - A cancel at one region's own API does not reach a later event.
 - A polled schedule gets its next event only while its server answers.
-- An endless schedule with pauses stays refused, as it was before steps.
 - A poll still takes one request per about 20 granted targets, and cannot see a target that was not granted. The server decides both.

@@ -49,6 +49,8 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     volatile boolean isStatusFailing;
     public volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
+    /** The center then merges none, as in the time between a local action and its next status call. */
+    public volatile boolean omitsLocalActionsFromStatus;
     /** Of an event to the region, and of its local actions to the center. */
     volatile Duration deliveryDuration = Duration.ZERO;
 
@@ -117,7 +119,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                         .setLastCenterSequence(getLastSequence())
                         .addAllUnfinishedEventIds(Sets.difference(events.keySet(), endedEventIds))
                         .setLastLocalActionSequence(
-                                eventCell == null
+                                eventCell == null || omitsLocalActionsFromStatus
                                         ? 0
                                         : eventCell.listLocalActions(0).size())
                         .build());

@@ -127,7 +127,7 @@ public final class RegionNode {
         services.add(new RegionConnectorService(
                 connectorHub,
                 new EquipmentReleases(
-                        state, observations, control, EquipmentReleases.createBatchConnectorFilter(context))));
+                        state, observations, control, EquipmentReleases.createConnectorKindLookup(context))));
         adapters.startRpcServer(context, connectorHub, services, closer);
 
         routes.addAll(control.createRoutes());

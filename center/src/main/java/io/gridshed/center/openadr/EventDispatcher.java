@@ -2,6 +2,7 @@ package io.gridshed.center.openadr;
 
 import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
@@ -21,11 +22,13 @@ import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.OpenAdrTable;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.EventLink;
+import io.gridshed.core.center.proto.EventLinkOrBuilder;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.GuardLimits;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.region.proto.TimePeriod;
@@ -33,9 +36,11 @@ import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;
 import io.gridshed.server.openadr.OpenAdrJson;
 import io.gridshed.server.registry.StepViews;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -127,7 +132,7 @@ record EventDispatcher(
                 || findEvent(object)
                         .filter(event -> (event.getIsCancelled() && !link.getIsCancelled())
                                 || event.getSharesMap().values().stream()
-                                        .allMatch(share -> share.getIsCancelledLocally() || share.getIsOutOfScope()))
+                                        .allMatch(EventDispatcher::isCancelledOrOutOfScope))
                         .isPresent();
     }
 
@@ -139,20 +144,24 @@ record EventDispatcher(
         long anchorMillis = link.getAnchorMillis();
         return findEvent(object)
                 .filter(event -> EventTable.hasEnded(event, nowMillis) && planner.shedsAfter(anchorMillis, nowMillis))
-                .filter(event ->
-                        EventSteps.listOccurrences(
-                                        planner.planSteps(anchorMillis, link.getOpenEndedStartMillis()), nowMillis)
-                                .stream()
-                                .findFirst()
-                                .filter(next -> Math.max(next.getStartMillis(), link.getOpenEndedStartMillis())
-                                        >= computeMinNextStartMillis(link, event, nowMillis))
-                                .isEmpty())
+                .filter(event -> EventSteps.listOccurrences(planSteps(planner, link, nowMillis), nowMillis).stream()
+                        .findFirst()
+                        .filter(next -> Math.max(next.getStartMillis(), link.getOpenEndedStartMillis())
+                                >= computeMinNextStartMillis(link, event, nowMillis))
+                        .isEmpty())
                 .map(event -> "event_id=%s has ended%s, which is final; create a new event, or a shed that starts later"
                         .formatted(
                                 event.getEventId(),
                                 planner.isOpenEnded(anchorMillis)
                                         ? " after open_ended_duration=" + settings.openEndedDuration()
                                         : ""));
+    }
+
+    /** @param fromMillis the time from which the steps of a recurring event are needed */
+    private static List<EventStep> planSteps(StepPlanner planner, EventLinkOrBuilder link, long fromMillis) {
+        long anchorMillis = link.getAnchorMillis();
+        return planner.planSteps(
+                anchorMillis, planner.isRecurring(anchorMillis) ? fromMillis : link.getOpenEndedStartMillis());
     }
 
     /** A new event would escape the opt-outs, the duration limits and the operator's earlier end of a shed that it continued. */
@@ -284,28 +293,34 @@ record EventDispatcher(
         OpenAdrObject object = revision.build();
         EventLink.Builder link = revision.getLinkBuilder();
         Optional<String> error = link.getIsCancelled() || isCancelledByOperator(object)
-                ? Optional.of("eventID=%s was cancelled%s, which is final; create a new event"
-                        .formatted(object.getId(), link.getIsCancelled() ? "" : " by an operator"))
+                ? Optional.of(describeCancel(object))
                 : findEndError(object, event, program);
         if (error.isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
             return;
         }
         long nowMillis = replica.getEarliestEpochMillis();
-        List<EventStep> steps = new StepPlanner(event, program, settings)
-                .planSteps(link.getAnchorMillis(), link.getOpenEndedStartMillis());
-        link.clearNextShedMillis()
-                .setPeriodEndMillis(steps.isEmpty() ? 0 : steps.getLast().getEndMillis());
-        TimePeriod next = Iterables.getFirst(EventSteps.listOccurrences(steps, nowMillis), null);
         EventRecord current = findEvent(object)
                 .filter(record -> !EventTable.hasEnded(record, nowMillis))
                 .orElse(null);
+        List<EventStep> steps = planSteps(
+                new StepPlanner(event, program, settings),
+                link,
+                current == null ? nowMillis : Math.min(nowMillis, current.getStartMillis()));
+        link.clearNextShedMillis()
+                .setPeriodEndMillis(steps.isEmpty() ? 0 : steps.getLast().getEndMillis());
+        TimePeriod next = Iterables.getFirst(EventSteps.listOccurrences(steps, nowMillis), null);
         if (next != null && (current == null || isPausedTooLong(current, next, nowMillis))) {
             long startMillis = Math.max(nowMillis, next.getStartMillis());
             var window = DispatchWindow.selectSteps(steps, startMillis, nowMillis);
             link.setNextShedMillis(window.nextShedMillis()).setRequestedEndMillis(window.endMillis());
             prepareCreation(operation, OpenAdrTable.getNextEventId(object), event, program, window, startMillis);
-            if (current != null) {
+            if (operation.hasCreateEvent()
+                    && isCancelledInEveryRegion(
+                            object, operation.getCreateEvent().getUnreachableRegionsList())) {
+                operation.setRefusal(
+                        RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, describeCancel(object)));
+            } else if (current != null) {
                 operation.getOpenadrChangeBuilder().addCancelledEventIds(current.getEventId());
             }
         } else if (current == null) {
@@ -338,6 +353,48 @@ record EventDispatcher(
                 quoter.prepareScopeChange(current, resolveScope(event, program), operation);
             }
         }
+    }
+
+    private static String describeCancel(OpenAdrObject object) {
+        return "eventID=%s was cancelled%s, which is final; create a new event"
+                .formatted(object.getId(), object.getLink().getIsCancelled() ? "" : " by an operator");
+    }
+
+    /** Asks the regions whether each has cancelled the last event of {@code object}, since the center may not have merged that yet. */
+    private boolean isCancelledInEveryRegion(OpenAdrObject object, List<String> unreachableRegions) {
+        // These are read first, so the event has every cancel up to them.
+        Map<String, Long> mergedSequences = replica.readState(state -> links.listLinks().stream()
+                .map(RegionLink::getRegion)
+                .collect(toMap(
+                        region -> region,
+                        region -> state.getCells().getCell(region).getLocalActionSequence())));
+        EventRecord event = findEvent(object).orElse(null);
+        if (event == null) {
+            return false;
+        }
+        List<RegionLink> openLinks = links.listLinks().stream()
+                .filter(link -> event.containsShares(link.getRegion())
+                        && !isCancelledOrOutOfScope(event.getSharesOrThrow(link.getRegion())))
+                .toList();
+        try {
+            return openLinks.stream()
+                            .noneMatch(link -> link.isCutOff() || unreachableRegions.contains(link.getRegion()))
+                    && openLinks.stream()
+                            .allMatch(link ->
+                                    link.fetchLocalCancels(mergedSequences.getOrDefault(link.getRegion(), 0L)).stream()
+                                            .anyMatch(record -> record.getAction()
+                                                    .getCancel()
+                                                    .getEventIdsList()
+                                                    .contains(event.getEventId())));
+        } catch (StatusRuntimeException e) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "A region has not answered whether it cancelled event_id=%s (%s). Nothing has changed; repeat the request."
+                            .formatted(event.getEventId(), e.getStatus().getCode()));
+        }
+    }
+
+    private static boolean isCancelledOrOutOfScope(Share share) {
+        return share.getIsCancelledLocally() || share.getIsOutOfScope();
     }
 
     /** Returns whether {@code event} is in a gap, and {@code next} would end beyond its maximum duration. */

@@ -10,6 +10,7 @@ import io.gridshed.center.openadr.OpenAdrSettings.ProgramSettings;
 import io.gridshed.center.openadr.OpenAdrSettings.ShedSign;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.EventSchedules;
+import io.gridshed.core.center.EventTable;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.server.openadr.Messages.Event;
@@ -38,6 +39,9 @@ final class StepPlanner {
 
     /** Infinity is written {@code P9999Y}. Anything longer than this means the same. */
     private static final long INFINITE_MILLIS = Duration.ofDays(36_500).toMillis();
+
+    /** The previous and the present cycle, and for each of two events a partial cycle and the pause that follows it. */
+    private static final int SPARE_CYCLE_COUNT = 6;
 
     private final Event event;
     private final ProgramSettings settings;
@@ -105,11 +109,25 @@ final class StepPlanner {
                 && isInfinite(cycle, computeRequestedEndMillis(cycle))
                 && (isInfinite(cycle, cycle.getLast().getEndMillis())
                         ? cycle.getLast().getWatts() > 0
-                        : cycle.stream().anyMatch(step -> step.getWatts() > 0));
+                        : !hasPause(cycle));
+    }
+
+    /** Returns whether the event repeats sheds and pauses without an end. */
+    boolean isRecurring(long anchorMillis) {
+        List<EventStep> cycle = planIntervals(anchorMillis);
+        return cycle.stream().anyMatch(step -> step.getWatts() > 0)
+                && isInfinite(cycle, computeRequestedEndMillis(cycle))
+                && !isInfinite(cycle, cycle.getLast().getEndMillis())
+                && hasPause(cycle);
+    }
+
+    private static boolean hasPause(List<EventStep> cycle) {
+        return EventSchedules.fillGaps(cycle).stream().anyMatch(step -> step.getWatts() == 0);
     }
 
     /**
-     * Returns contiguous steps over the whole period, or none if it is empty.
+     * Returns contiguous steps over the whole period, or none if it is empty. Those of a recurring event begin before
+     * {@code dispatchMillis}, and reach beyond the event that has begun then and its successor.
      *
      * @param anchorMillis the time for which "now" stands
      * @param dispatchMillis the earliest time from which {@code open_ended_duration} counts
@@ -129,6 +147,11 @@ final class StepPlanner {
         if (isOpenEnded(anchorMillis)) {
             endMillis = computeBoundedEndMillis(cycle, dispatchMillis);
             skippedCycleCount = Math.max(0, dispatchMillis - startMillis) / cycleMillis;
+        } else if (isRecurring(anchorMillis)) {
+            // A shed can begin in the previous cycle.
+            skippedCycleCount = Math.max(0, (dispatchMillis - startMillis) / cycleMillis - 1);
+            long cycleCount = 2 * EventTable.MAX_DURATION_MILLIS / cycleMillis + SPARE_CYCLE_COUNT;
+            endMillis = startMillis + (skippedCycleCount + cycleCount) * cycleMillis;
         }
         List<EventStep> steps = new ArrayList<>();
         for (int index = 0; ; index++) {
@@ -158,7 +181,7 @@ final class StepPlanner {
                 .orElse(cycle.getLast().getEndMillis());
     }
 
-    /** Returns the end of an open-ended shed. A recurring one is refused, since a bound would drop its occurrences. */
+    /** Returns the end of an open-ended shed. */
     private long computeBoundedEndMillis(List<EventStep> cycle, long dispatchMillis) {
         List<EventStep> shedSteps =
                 cycle.stream().filter(step -> step.getWatts() > 0).toList();
@@ -167,13 +190,6 @@ final class StepPlanner {
         if (isInfinite(cycle, last.getEndMillis())) {
             return last.getStartMillis() < endMillis ? endMillis : last.getStartMillis() + openEndedMillis;
         }
-        long shedMillis = shedSteps.stream()
-                .mapToLong(step -> step.getEndMillis() - step.getStartMillis())
-                .sum();
-        checkInput(
-                shedMillis == last.getEndMillis() - cycle.getFirst().getStartMillis(),
-                "duration=%s repeats a schedule with zeros or gaps indefinitely; send one event per occurrence"
-                        .formatted(event.duration()));
         return endMillis;
     }
 

@@ -34,7 +34,10 @@ public final class Reconciler implements AutoCloseable {
         replica.setDecisionProtector(new DecisionProtector(replica, links)::protectDecision);
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
         tasks.repeatTask(EVENT_DELIVERY_TASK, Duration.ZERO, eventDeliverer::startDeliveries);
-        tasks.repeatTask("share-rebalancing", rebalanceInterval, new ShareRebalancer(context::config, replica, links)::rebalanceEvents);
+        tasks.repeatTask(
+                "share-rebalancing",
+                rebalanceInterval,
+                new ShareRebalancer(context::config, replica, links)::rebalanceEvents);
         tasks.repeatTask(
                 "ramp-share-rebalancing",
                 rebalanceInterval,

@@ -1,14 +1,13 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.center.service.ApprovalSettings;
-import io.gridshed.client.config.ClusterConfig;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.service.ApprovalSettings;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.core.center.DeferredIncreases;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Moves share between the reachable regions of each running event as their capacity changes. */
 final class ShareRebalancer {
@@ -94,8 +94,10 @@ final class ShareRebalancer {
                     RegionShares.RegionLoad.fromRound(
                             share.getWatts(), status.getSpec(), measurement, status.getPlan(), isAdjustable));
         });
-        RebalanceShares.Builder request = RebalanceShares.newBuilder().setEventId(event.getEventId()).setBaseRevision(event.getRevision());
+        RebalanceShares.Builder request =
+                RebalanceShares.newBuilder().setEventId(event.getEventId()).setBaseRevision(event.getRevision());
         ApprovalSettings.readSettings(getConfig.get()).findThresholdWatts().ifPresent(request::setThresholdWatts);
-        return RegionShares.rebalanceShares(loads).map(shares -> request.putAllShareWatts(shares).build());
+        return RegionShares.rebalanceShares(loads)
+                .map(shares -> request.putAllShareWatts(shares).build());
     }
 }

@@ -1,8 +1,5 @@
 package io.gridshed.center.service;
 
-import io.gridshed.core.center.proto.Share;
-import io.gridshed.core.center.DeferredIncreases;
-import io.gridshed.core.center.ApprovalThreshold;
 import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.format.InvalidInputException;
@@ -11,6 +8,8 @@ import io.gridshed.client.operator.AmendPreview;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.core.center.ApprovalThreshold;
+import io.gridshed.core.center.DeferredIncreases;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.AmendEvent;
@@ -18,6 +17,7 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.CommandedLoad;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.server.registry.RegionViews;
@@ -44,7 +44,8 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
                     : new InvalidInputException(refusal.getDetail());
         }
         Double approvalTotalMw = quoter.findApprovalTotalMw(decision.getEvents(0), amend.getIsScopeNarrowed());
-        EventRecord amended = approvalTotalMw == null ? deferIncreases(decision.getEvents(0), amend, status) : decision.getEvents(0);
+        EventRecord amended =
+                approvalTotalMw == null ? deferIncreases(decision.getEvents(0), amend, status) : decision.getEvents(0);
         long deferredWatts = amended.getSharesMap().values().stream()
                 .mapToLong(share -> share.getWatts() - DeferredIncreases.getGrantedWatts(amended, share))
                 .sum();
@@ -66,7 +67,8 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
                 CommandedLoad.resolveLimitPercent(amended.getCommandLimitPercent()),
                 capacity.map(Capacity::megawatts).orElse(null),
                 capacity.filter(Capacity::isPlanned).isPresent(),
-                capacity.map(known -> Math.max(0, peakMw - known.megawatts())).orElse(peakMw * deferredWatts / Math.max(1, amended.getTargetWatts())),
+                capacity.map(known -> Math.max(0, peakMw - known.megawatts()))
+                        .orElse(peakMw * deferredWatts / Math.max(1, amended.getTargetWatts())),
                 capacity.map(Capacity::homeCount).orElse(null),
                 approvalTotalMw);
     }
@@ -76,7 +78,11 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
         return approvalSettings
                 .findThresholdWatts()
                 .map(thresholdWatts -> replica.readState(state -> ApprovalThreshold.deferIncreases(
-                        state.getEvents(), amended, amend.getIsScopeNarrowed(), thresholdWatts, replica.getEarliestEpochMillis())))
+                        state.getEvents(),
+                        amended,
+                        amend.getIsScopeNarrowed(),
+                        thresholdWatts,
+                        replica.getEarliestEpochMillis())))
                 .filter(deferred -> status.unreachableRegions().stream()
                         .map(region -> deferred.getSharesOrDefault(region, Share.getDefaultInstance()))
                         .anyMatch(DeferredIncreases::isDecreaseUnconfirmed))

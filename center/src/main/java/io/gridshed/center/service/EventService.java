@@ -108,7 +108,8 @@ public final class EventService {
         OperatorRequest.Builder operation = OperatorRequest.newBuilder();
         prepareAmend(eventId, request, operation);
         EventStatus status = getEventStatus(eventId, Integer.MAX_VALUE, Duration.ZERO);
-        return new AmendPreviewer(replica, quoter, heldRequests.settings()).previewAmend(current, status, operation.build());
+        return new AmendPreviewer(replica, quoter, heldRequests.settings())
+                .previewAmend(current, status, operation.build());
     }
 
     void prepareAmend(String eventId, AmendRequest request, OperatorRequest.Builder operation) {

@@ -58,7 +58,8 @@ final class EventViews {
                 event.getRampInMillis() / 1000,
                 event.getPriority(),
                 new TreeMap<>(Maps.transformValues(
-                        event.getSharesMap(), share -> RegionViews.toMegawatts(fraction * DeferredIncreases.getGrantedWatts(event, share)))),
+                        event.getSharesMap(),
+                        share -> RegionViews.toMegawatts(fraction * DeferredIncreases.getGrantedWatts(event, share)))),
                 event.getLeftOutRegionsList(),
                 List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
                         .keySet())),

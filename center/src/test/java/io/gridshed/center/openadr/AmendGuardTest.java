@@ -1,6 +1,5 @@
 package io.gridshed.center.openadr;
 
-import io.gridshed.client.operator.AmendPreview;
 import static io.gridshed.center.openadr.TestCenter.START;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.FileUpload;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.AmendPreview;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventRequest;
@@ -169,7 +169,11 @@ class AmendGuardTest {
         createEvent("target_mw: 1, end: @60");
         String fields = "scope: {regions: [north]}";
         AmendRequest request = parseRequest(fields, AmendRequest.class);
-        assertThat(center.services.events().previewAmend(EVENT_ID, request).event().sharesMw())
+        assertThat(center.services
+                        .events()
+                        .previewAmend(EVENT_ID, request)
+                        .event()
+                        .sharesMw())
                 .containsEntry("north", 1.0);
         center.secondRegion.setCutOff(true);
         center.secondRegion.isEventStatusFailing = true;

@@ -9,19 +9,24 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Closer;
 import io.gridshed.center.CenterSettings;
+import io.gridshed.center.EventCell;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.server.registry.RegionViews;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -261,6 +266,72 @@ class StandingEventTest {
             links.getLink("north").fetchStatus();
             return dispatcher.isNextEventDue(object);
         });
+    }
+
+    @Test
+    void createsNoLaterEventAfterARegionsCancelThatIsNotMerged() {
+        EventCell cell = center.attachCell(center.region);
+        String id = createEvent(createSchedule(programId));
+        center.region.omitsLocalActionsFromStatus = true;
+        cell.cancelEvents(id);
+
+        center.advanceMinutes(8 * DAY_MINUTES + 1);
+
+        Gauge refusedCount =
+                center.context.metrics().get("gridshed.openadr.refused.events").gauge();
+        waitUntil().until(() -> refusedCount.value() > 0 || center.region.events.size() > 1);
+        assertThat(center.sendRequest(
+                                "PUT", "/events/" + id, createEventDocument(programId, getTime(8 * DAY_MINUTES), 700))
+                        .status())
+                .isEqualTo(409);
+        assertThat(cell.listStartedEventIds()).containsExactly(id);
+    }
+
+    @Test
+    void dispatchesAnEndlessScheduleWithPausesWeekByWeek() throws IOException {
+        String id = createEvent(createDailySchedule(programId, 500));
+        assertThat(center.awaitTarget(id, 500_000).getEndMillis())
+                .isEqualTo(getTime(6 * DAY_MINUTES + 10).toEpochMilli());
+        center.advanceMinutes(6 * DAY_MINUTES + 5);
+        replaceEvent(id, createDailySchedule(programId, 600));
+        assertThat(center.awaitTarget(id, 600_000).getStartMillis()).isEqualTo(START.toEpochMilli());
+        center.failOver();
+
+        center.advanceMinutes(60);
+        EventSpec second = center.awaitEvent(id + "-2", _ -> true);
+        assertThat(EventSteps.listOccurrences(second.getStepsList(), 0))
+                .extracting(TimePeriod::getStartMillis)
+                .isEqualTo(IntStream.range(7, 14)
+                        .mapToObj(day -> getTime(day * DAY_MINUTES).toEpochMilli())
+                        .toList());
+
+        center.advanceMinutes(400 * DAY_MINUTES - 60);
+        center.awaitTarget(id + "-3", 600_000);
+        center.services.events().cancelEvent(OPERATOR, id, CancelRequest.DEFAULT);
+        center.awaitEvent(id + "-3", EventSpec::getIsCancelled);
+        assertThat(center.sendGet("/events?active=true").body()).isEmpty();
+    }
+
+    @Test
+    void dispatchesAPolledEndlessScheduleThatBeganLongAgo() throws IOException {
+        ObjectNode document = createDailySchedule("p1", 500);
+        document.withObject("/intervalPeriod")
+                .put("start", getTime(-3000 * DAY_MINUTES).toString());
+        server.putEvent("e1", START, document);
+        TestCenter client = startClient();
+        client.awaitTarget(POLLED_ID, 500_000);
+
+        client.advanceMinutes(7 * DAY_MINUTES);
+
+        client.awaitTarget(POLLED_ID + "-2", 500_000);
+    }
+
+    /** Returns a shed of 10 minutes on each day, without an end. */
+    private static ObjectNode createDailySchedule(String programId, double kilowatts) {
+        ObjectNode document =
+                createEventDocument(programId, START, kilowatts, 0).put("duration", "P9999Y");
+        document.withObject("/intervals/1/intervalPeriod").put("duration", "PT23H50M");
+        return document;
     }
 
     private TestCenter startClient() throws IOException {

@@ -106,7 +106,7 @@ class StepPlannerTest {
             {"intervals": [{"payloads": []}]} | intervals[1]: id and payloads are required
             {"intervals": [null]} | intervals[1]
             {"intervalPeriod": {"duration": "PT0S"}} | Every interval has intervalPeriod.duration=PT0S
-            {"duration": "P9999Y", "intervals": [{"id": 1, "payloads": []}]} | send one event per occurrence
+            {"duration": "P9999Y", "intervals": [{"id": 1, "payloads": []}]} | at most 2016 steps
             {"intervals": null} | No interval has a payload
             """)
     void namesTheDefect(String patch, String expectedMessage) throws IOException {

@@ -26,6 +26,7 @@ public record ConnectorConfig(String name, String kind, JsonNode settings, List<
     public static final String MQTT_KIND = "mqtt";
     public static final String OCPP_KIND = "ocpp";
     public static final String VENDOR_CLOUD_KIND = "vendor_cloud";
+    public static final String OPENADR_VTN_KIND = "openadr_vtn";
 
     /** A program of the utility's own, which uses the link directly. */
     public static final String EXTERNAL_KIND = "external";

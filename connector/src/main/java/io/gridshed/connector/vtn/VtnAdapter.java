@@ -1,6 +1,7 @@
 package io.gridshed.connector.vtn;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
@@ -33,7 +34,7 @@ public final class VtnAdapter implements Adapter {
     public static final class Provider implements AdapterProvider {
         @Override
         public String getKind() {
-            return "openadr_vtn";
+            return ConnectorConfig.OPENADR_VTN_KIND;
         }
 
         @Override

@@ -35,7 +35,8 @@ public final class DeferredIncreases {
             double increaseWatts = share.getWatts() - heldFraction * revised.getTargetWatts();
             if (EventTable.isClosed(share) && !hasDeferredIncrease(current)) {
                 // No increase depends on a decrease that the region refused earlier.
-                deferred.putShares(region, share.toBuilder().clearDecreaseRevision().build());
+                deferred.putShares(
+                        region, share.toBuilder().clearDecreaseRevision().build());
             } else if (share.getRevision() == revised.getRevision() && Math.abs(increaseWatts) > TOLERANCE_WATTS) {
                 deferred.putShares(
                         region,

@@ -1,7 +1,5 @@
 package io.gridshed.core.center;
 
-import io.gridshed.core.center.proto.RebalanceShares;
-import java.util.Collections;
 import static io.gridshed.core.center.CenterFixture.REGIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,7 @@ import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.HeldRequest;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
@@ -26,6 +25,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -144,7 +144,8 @@ class ApprovalThresholdPropertyTest {
     void redistributesNoShareThatARegionCancelledBeforeItsDecrease() {
         createEventAtTheThreshold();
         center.applyLocalAction(
-                "west", LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E0")));
+                "west",
+                LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E0")));
 
         moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "west", "north");
         REGIONS.forEach(center::deliverEvents);
@@ -186,8 +187,12 @@ class ApprovalThresholdPropertyTest {
                         .setEventId(event.getEventId())
                         .setBaseRevision(event.getRevision())
                         .setThresholdWatts(THRESHOLD_DEVICE_COUNT * DEVICE_WATTS)
-                        .putShareWatts(sourceRegion, event.getSharesOrThrow(sourceRegion).getWatts() - movedWatts)
-                        .putShareWatts(targetRegion, event.getSharesOrThrow(targetRegion).getWatts() + movedWatts)));
+                        .putShareWatts(
+                                sourceRegion,
+                                event.getSharesOrThrow(sourceRegion).getWatts() - movedWatts)
+                        .putShareWatts(
+                                targetRegion,
+                                event.getSharesOrThrow(targetRegion).getWatts() + movedWatts)));
     }
 
     private void createEventAtTheThreshold() {

@@ -26,24 +26,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the equipment for which an exemption is not yet in effect. Waiting for it would take up to a lease, and hold up the
  * answers to all later changes, so each attempt of a request asks instead.
  *
- * @param isBatchConnector tests whether the connector with a name takes a group's members from the vendor's list
+ * @param getConnectorKind returns the kind of the connector with a name, or the empty string
  */
 public record EquipmentReleases(
         RegionStateMachine state,
         RegionObservations observations,
         ControlReplica control,
-        Predicate<String> isBatchConnector) {
-    public static Predicate<String> createBatchConnectorFilter(NodeContext context) {
+        UnaryOperator<String> getConnectorKind) {
+    public static UnaryOperator<String> createConnectorKindLookup(NodeContext context) {
         return name -> context.config().connectors().stream()
-                .anyMatch(connector ->
-                        connector.name().equals(name) && connector.kind().equals(ConnectorConfig.VENDOR_CLOUD_KIND));
+                .filter(connector -> connector.name().equals(name))
+                .map(ConnectorConfig::kind)
+                .findFirst()
+                .orElse("");
     }
 
     /** Returns whether this region owes a release to a device of the restriction. Blocks as {@link #filterUnreleased} does. */
@@ -150,7 +152,7 @@ public record EquipmentReleases(
     private boolean isCurtailedWithoutDevice(VendorGroup group, int deviceIndex) {
         DeviceRegistry registry = state.getRegistry();
         long expiredMillis = getExpiredMillis();
-        if (!isBatchConnector.test(group.getConnector())
+        if (!getConnectorKind.apply(group.getConnector()).equals(ConnectorConfig.VENDOR_CLOUD_KIND)
                 || registry.getConnector(deviceIndex).equals(group.getConnector())
                 || mayHaveUnknownLeases(expiredMillis)) {
             return false;
@@ -202,7 +204,16 @@ public record EquipmentReleases(
     }
 
     private RoaringBitmap filterUnconfirmed(RoaringBitmap devices) {
-        return RoaringBitmap.andNot(devices, observations.filterConfirmedDevices(devices));
+        RoaringBitmap confirmed = observations.filterConfirmedDevices(devices);
+        if (mayHaveUnknownLeases(getExpiredMillis())) {
+            // An OpenADR client reports only its present state, which can precede the start of such a lease.
+            confirmed = Bitmaps.filterBitmap(
+                    confirmed,
+                    deviceIndex -> !getConnectorKind
+                            .apply(state.getRegistry().getConnector(deviceIndex))
+                            .equals(ConnectorConfig.OPENADR_VTN_KIND));
+        }
+        return RoaringBitmap.andNot(devices, confirmed);
     }
 
     private boolean isAssigned(int deviceIndex, String eventId, long timeMillis) {

@@ -67,7 +67,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         control.setRetirementCheck(context.liveConfig()::isRetired);
         synchronizer = new ClockSynchronizer(context, clock, log, state);
         statusReader = new StatusReader(
-                context.node().id(), control, observations, EquipmentReleases.createBatchConnectorFilter(context));
+                context.node().id(), control, observations, EquipmentReleases.createConnectorKindLookup(context));
         localOperations = new LocalOperations(
                 context.node().site(),
                 control,

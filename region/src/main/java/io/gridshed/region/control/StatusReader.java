@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -66,15 +66,18 @@ public final class StatusReader {
     private final RegionObservations observations;
     private final DeviceStatusReader devices;
     private final EventCountCache eventCounts;
-    private final Predicate<String> isBatchConnector;
+    private final UnaryOperator<String> getConnectorKind;
 
     public StatusReader(String nodeId, ControlLog control, RegionObservations observations) {
-        this(nodeId, control, observations, _ -> false);
+        this(nodeId, control, observations, _ -> "");
     }
 
     StatusReader(
-            String nodeId, ControlLog control, RegionObservations observations, Predicate<String> isBatchConnector) {
-        this.isBatchConnector = isBatchConnector;
+            String nodeId,
+            ControlLog control,
+            RegionObservations observations,
+            UnaryOperator<String> getConnectorKind) {
+        this.getConnectorKind = getConnectorKind;
         this.nodeId = nodeId;
         this.control = control;
         this.state = control.getState();
@@ -207,6 +210,6 @@ public final class StatusReader {
     }
 
     EquipmentReleases createEquipmentReleases() {
-        return new EquipmentReleases(state, observations, control, isBatchConnector);
+        return new EquipmentReleases(state, observations, control, getConnectorKind);
     }
 }

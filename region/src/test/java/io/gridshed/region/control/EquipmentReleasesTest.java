@@ -3,6 +3,7 @@ package io.gridshed.region.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.dispatch.DispatchSettings;
@@ -25,6 +26,7 @@ import io.gridshed.server.rpc.SiteCaller;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,26 @@ class EquipmentReleasesTest {
         }
 
         assertThat(createReleases(elapsedMinutes).hasUnreleased("r1")).isEqualTo(expectedCount > 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "openadr, true, 14, true",
+        "openadr, true, 20, false",
+        "openadr, false, 1, false",
+        "batch, true, 1, false"
+    })
+    void takesNoOpenAdrConfirmationForTheReleaseOfALostCellsLease(
+            String connector, boolean isRebuild, int elapsedMinutes, boolean isExpected) {
+        enrollCharger(isRebuild);
+        enrollDevice("heater", connector, ExpiryEnforcer.VENDOR, "");
+        if (isRebuild) {
+            applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
+        }
+
+        observations.recordConfirmation(1, state.getShadows().getIndex(1));
+
+        assertThat(isUnreleased("heater", elapsedMinutes)).isEqualTo(isExpected);
     }
 
     @ParameterizedTest
@@ -284,7 +306,8 @@ class EquipmentReleasesTest {
                 state,
                 PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT),
                 control,
-                "batch"::equals);
+                name -> Map.of("batch", ConnectorConfig.VENDOR_CLOUD_KIND, "openadr", ConnectorConfig.OPENADR_VTN_KIND)
+                        .getOrDefault(name, ConnectorConfig.OCPP_KIND));
     }
 
     private void applyChange(RegistryChange.Builder change) {
