@@ -29,6 +29,13 @@ The first version released every device whose confirmation was not logged by its
 that time is 15 s ahead, so one failover would have cost an emergency 87 of its 170 devices for good. The device now enforces `start_by`, and the region waits another minute.
 A new leader [waits that minute again](bugs/displaced-devices-released-after-failover.md).
 
+### Firmware without `start_by`
+
+No command protects its rest. Such a device applies whatever arrives before `expires_at`, and a reboot can end its first curtailment at any instant, unknown to the region.
+Any displacing command that has not expired can thus begin after a short break. That is the case that was seen, with 4 s of rest, and a capped `expires_at` would not have prevented it.
+The region could only stop displacing, for every device, since a device does not report whether it obeys the field. An emergency would then get no device that a lower event holds.
+`OfflineUsageTest.curtailsNoFirmwareWithoutStartByAfterABreakInWhichItMissedItsDisplacement` is expected to fail.
+
 ## Cost
 
 One state machine with 1.5M devices applied three events. Each had 360 rounds, 597,000 devices at its cancel, and 2% of them offline and returning slowly. The figures are the apply thread's CPU time, on a shared machine.

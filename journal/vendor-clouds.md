@@ -46,6 +46,20 @@ The first history has 715 violations of the native P4, such as a curtailment tha
 went away once the check knew that the vendor drops a command at an opt-out, as it had in the three that we read. The repetition had none. It asks for the result 11 minutes after the cancel, and the slow cloud can take 20 to publish. The last run had one violation of P2: the simulated cloud logged a
 group's release without an event for a member that had opted out.
 
+### A second process, which failed
+
+A cloud gets no command while its one process is down. We ran two adapters against one vendor, with 6 devices under lost and delayed requests, for 20 seeds of 5,000 simulated seconds.
+
+| Processes | Seeds with a false confirmation | Requests | Time for which the vendor lacked a due curtailment |
+|---|---|---|---|
+| One | 0 | 21,013 | 0.003% |
+| Two | 10 | 38,254 | 0.002% |
+| Two, of which one is often cut off from the cell | 4 | 65,239 | 2.6% |
+
+One process confirms a release while the other's curtailment is in transit, so an exemption would be acknowledged too early. A cut-off process releases what the other has curtailed.
+The vendor has no fencing token, so a standby needs a lease in the cell's log, under which releases stop too. That is possible, and is not built. It would also end the release by a process that is cut off.
+Until then a supervisor's restart is the failover. `CloudAdapterTest.acceptsASecondProcessInARegion` is expected to fail.
+
 ## The OpenADR server
 
 It runs in a connector, whose link covers only one vendor's devices, so no route needs a filter for privacy. Events are derived at each poll, and their identifiers

@@ -8,6 +8,6 @@
 | With a later end pending, a cut-off region's homes got no `event_ended` at the end that it followed | The feed waited, since the region may have the amend whose confirmation was lost | It announces that end. If the region then confirms the later one, its homes get the event anew |
 | A home was listed in changes from before its enrollment | Homes are listed when a change is read | Each change logs the directory's size |
 
-**Not fixed.** A device that changes its home, labels or region is still listed by its present ones. That needs the devices of each change, up to 600 KB for 5M, or a history of every label. Neither was built.
+A device that changes its home, labels or region has [its own entry](feed-lists-present-home.md).
 
 **Tests.** `ChangeFeedTest`: `announcesNoStartOfAnEventThatWasSetToZero`, whose amend had lacked its end, `announcesTheEndThatACutOffRegionFollowsAndCorrectsItIfTheRegionHadTheLaterOne` and `omitsAHomeThatWasEnrolledAfterTheEventEnded`.

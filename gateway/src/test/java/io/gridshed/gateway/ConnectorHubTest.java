@@ -128,6 +128,23 @@ class ConnectorHubTest implements LinkStream<NodeBatch> {
     }
 
     @Test
+    void takesEarlierReadingsFromAFormerConnectorAfterFurtherChanges() {
+        cell.log.setConnector(0, "bolt", ExpiryEnforcer.VENDOR, "");
+        long changeMillis = listDevices().getDepartedProfiles(0).getReadingsEndMs();
+        long endMillis = changeMillis / 300_000 * 300_000;
+
+        cell.log.setConnector(0, "core", ExpiryEnforcer.VENDOR, "");
+        cell.log.setConnector(0, "dart", ExpiryEnforcer.VENDOR, "");
+
+        assertThat(listDevices().getDepartedProfilesList())
+                .singleElement()
+                .matches(profile -> profile.getReadingsEndMs() == changeMillis);
+        assertThat(uploadDepartedReading(endMillis - 300_000).getUpload().getStoredCount())
+                .isEqualTo(1);
+        assertThat(uploadDepartedReading(endMillis).getFailure()).isEqualTo(LinkFailure.LINK_FAILURE_REFUSED);
+    }
+
+    @Test
     void givesAFormerConnectorOnlyARelease() {
         cell.log.setConnector(0, "bolt", ExpiryEnforcer.VENDOR, "");
         cell.log.curtailAllDevices("E1");

@@ -7,35 +7,42 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.FeedTable;
+import io.gridshed.core.center.HomeHistory;
+import io.gridshed.core.center.ListingHistory;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.feed.proto.Audience;
 import io.gridshed.core.feed.proto.ChangeRecord;
+import io.gridshed.core.feed.proto.DeviceListing;
 import io.gridshed.core.feed.proto.FeedPosition;
 import io.gridshed.core.payments.HomeMeasurements;
-import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.roaringbitmap.RoaringBitmap;
 
-/** Reads the feed from a position, and lists each change's homes from the present directory. It takes no lock. Not thread-safe. */
+/** Reads the feed from a position, and lists each change's homes as they were at its time. It takes no lock. Not thread-safe. */
 final class FeedReader {
     private static final int MAX_HOME_COUNT = 1000;
     private static final Pattern CURSOR_PATTERN = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
 
     private final FeedTable feed;
     private final DeviceDirectory directory;
+    private final HomeHistory homes;
+    private final ListingHistory listings;
     private FeedPosition position;
 
     FeedReader(CenterState state, FeedPosition position) {
         feed = state.getFeed();
         directory = state.getDirectory();
+        homes = state.getHomeHistory();
+        listings = state.getListingHistory();
         this.position = position;
     }
 
@@ -65,8 +72,7 @@ final class FeedReader {
                 break;
             }
             int[] devices = streamCandidates(
-                            change.getAudience(),
-                            change.getSequence() == position.getSequence() ? position.getDeviceIndex() : 0)
+                            change, change.getSequence() == position.getSequence() ? position.getDeviceIndex() : 0)
                     .filter(index -> representsHome(index, change))
                     .limit(MAX_HOME_COUNT + 1)
                     .toArray();
@@ -85,36 +91,46 @@ final class FeedReader {
         return new FeedPage(items, formatCursor(position));
     }
 
-    private IntStream streamCandidates(Audience audience, int firstIndex) {
+    private IntStream streamCandidates(ChangeRecord change, int firstIndex) {
+        Audience audience = change.getAudience();
         EventScope scope = audience.getScope();
-        if (scope.getFeedersCount() + scope.getSubstationsCount() == 0) {
-            return IntStream.range(firstIndex, audience.getRegionsCount() == 0 ? 0 : directory.getDeviceCount());
+        IntPredicate isCandidate;
+        if (scope.getFeedersCount() > 0) {
+            isCandidate = directory.findLabelledDevices(DeviceField.FEEDER, scope.getFeedersList())::contains;
+        } else if (scope.getSubstationsCount() > 0) {
+            isCandidate = directory.findLabelledDevices(DeviceField.SUBSTATION, scope.getSubstationsList())::contains;
+        } else {
+            isCandidate = index -> audience.getRegionsList().contains(directory.getFinalRegion(index));
         }
-        RoaringBitmap labelled = scope.getFeedersCount() > 0
-                ? directory.findLabelledDevices(DeviceField.FEEDER, scope.getFeedersList())
-                : directory.findLabelledDevices(DeviceField.SUBSTATION, scope.getSubstationsList());
-        return labelled.stream().filter(index -> index >= firstIndex);
+        return IntStream.range(firstIndex, audience.getRegionsCount() == 0 ? 0 : directory.getDeviceCount())
+                .filter(isCandidate.or(index -> listings.mayHaveChanged(index, change.getSequence())));
     }
 
     /** A home is listed at its first device in the audience. */
     private boolean representsHome(int index, ChangeRecord change) {
         int deviceCount = change.getDeviceCount() == 0 ? Integer.MAX_VALUE : change.getDeviceCount();
-        if (index >= deviceCount || !isInAudience(index, change.getAudience())) {
+        if (index >= deviceCount) {
             return false;
         }
-        String homeId = directory.getHomeId(index);
-        return (homeId.isEmpty() ? IntStream.of(index) : directory.findHomeDevices(List.of(homeId)).stream())
-                .filter(other -> other < deviceCount)
-                .noneMatch(other -> (other < index && isInAudience(other, change.getAudience()))
-                        || isInAudience(other, change.getExcludedAudience()));
+        DeviceListing device = listings.getListing(index, change.getSequence());
+        if (!isInAudience(device, change.getAudience())) {
+            return false;
+        }
+        String homeId = device.getHomeId();
+        return (homeId.isEmpty() ? Set.of(index) : homes.findMemberships(homeId).keySet())
+                .stream().filter(other -> other < deviceCount).noneMatch(other -> {
+                    DeviceListing member = listings.getListing(other, change.getSequence());
+                    return member.getHomeId().equals(homeId)
+                            && ((other < index && isInAudience(member, change.getAudience()))
+                                    || isInAudience(member, change.getExcludedAudience()));
+                });
     }
 
-    private boolean isInAudience(int index, Audience audience) {
-        if (!audience.getRegionsList().contains(directory.getFinalRegion(index))) {
+    private static boolean isInAudience(DeviceListing device, Audience audience) {
+        if (!audience.getRegionsList().contains(device.getRegion())) {
             return false;
         }
         EventScope scope = audience.getScope();
-        DeviceRecord device = directory.getRecord(index);
         return matchesFilter(scope.getSubstationsList(), device.getSubstation())
                 && matchesFilter(scope.getFeedersList(), device.getFeeder())
                 && matchesFilter(scope.getProgramsList(), device.getProgram())
@@ -128,8 +144,8 @@ final class FeedReader {
     private FeedChange describeChange(ChangeRecord change, int[] devices) {
         List<String> homeIds = Arrays.stream(devices)
                 .limit(MAX_HOME_COUNT)
-                .mapToObj(index ->
-                        HomeMeasurements.resolveHomeId(directory.getHomeId(index), directory.getDeviceId(index)))
+                .mapToObj(index -> HomeMeasurements.resolveHomeId(
+                        listings.getListing(index, change.getSequence()).getHomeId(), directory.getDeviceId(index)))
                 .toList();
         return new FeedChange(
                 change.getSequence(),

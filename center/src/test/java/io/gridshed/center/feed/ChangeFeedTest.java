@@ -40,6 +40,7 @@ import io.gridshed.core.feed.proto.WebhookRecord;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.NodeRuntime;
@@ -317,6 +318,37 @@ class ChangeFeedTest {
         assertThat(summarizeChanges(readFeed())).isEqualTo(expectedChanges);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listsADeviceByItsHomeLabelsAndRegionAtTheTimeOfAChange(boolean hasFeeder) {
+        EventScope scope = EventScope.newBuilder()
+                .addAllFeeders(hasFeeder ? List.of("f0") : List.of())
+                .build();
+        createEvent("E1", nowMillis + HOUR_MILLIS, scope);
+        publisher.publishEventChanges();
+        List<FeedChange> firstItems = readFeed();
+
+        importDevice("d0", "new", "f0");
+        importDevice("d1", "h1", "f0");
+        importDevice("d2", "h2", "f1");
+        importDevice("d0", "newer", "f0");
+        submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(ReleaseDevices.newBuilder().addAllDeviceIds(List.of("s", "d4"))));
+
+        assertThat(readFeed()).isEqualTo(firstItems);
+        createEvent("E2", nowMillis + HOUR_MILLIS, scope);
+        publisher.publishEventChanges();
+        List<FeedChange> items = readFeed();
+        assertThat(items.subList(firstItems.size(), items.size()))
+                .flatExtracting(FeedChange::homeIds)
+                .contains("newer", "h1")
+                .doesNotContain("new", "s");
+
+        importDevice("d0", "newest", "f1");
+
+        assertThat(readFeed()).isEqualTo(items);
+    }
+
     @Test
     void announcesNoStartOfAnEventThatWasSetToZero() {
         long startMillis = nowMillis + HOUR_MILLIS;
@@ -371,17 +403,34 @@ class ChangeFeedTest {
 
     @CanIgnoreReturnValue
     private EventRecord createEvent(String eventId, long startMillis) {
+        return createEvent(eventId, startMillis, EventScope.getDefaultInstance());
+    }
+
+    @CanIgnoreReturnValue
+    private EventRecord createEvent(String eventId, long startMillis, EventScope scope) {
         submitRequest(OperatorRequest.newBuilder()
                 .setCreateEvent(CreateEvent.newBuilder()
                         .putCapacityWatts("north", 1e6)
                         .putCapacityWatts("south", 1e6)
                         .setEvent(EventRecord.newBuilder()
                                 .setEventId(eventId)
+                                .setScope(scope)
                                 .setTargetWatts(1000)
                                 .setStartMillis(startMillis)
                                 .setEndMillis(startMillis + HOUR_MILLIS))));
         confirmEvents("north", "south");
         return getEvent(eventId);
+    }
+
+    private void importDevice(String deviceId, String homeId, String feeder) {
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRequestId(UUID.randomUUID().toString())
+                        .setRegion("north")
+                        .addDevices(DeviceRecord.newBuilder()
+                                .setDeviceId(deviceId)
+                                .setHomeId(homeId)
+                                .setFeeder(feeder))));
     }
 
     private EventRecord getEvent(String eventId) {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PollingTest {
     private static final String EVENT_ID = RegionViews.deriveId("oe-", "iso/e1");
@@ -406,6 +407,40 @@ class PollingTest {
 
         waitUntil().until(() -> center.region.events.size() == 2);
         assertThat(center.region.events.get(EVENT_ID).getIsCancelled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A new event looks like an amendment that renews createdDateTime",
+            withExceptions = AssertionError.class)
+    void dispatchesAnIdentifierThatIsReusedBetweenTwoPollsAfterAnOperatorsCancel() throws IOException {
+        server.putEvent(
+                "e1", START, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", START.toString()));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.services.events().cancelEvent(new Caller("admin", "request"), EVENT_ID, CancelRequest.DEFAULT);
+        center.advanceMinutes(60);
+
+        Instant created = START.plusSeconds(3600);
+        server.putEvent(
+                "e1", created, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", created.toString()));
+        center.awaitRun("poll", "success");
+
+        assertThat(center.replica.<Integer>readState(state ->
+                        state.getEvents().listNewestEvents(Long.MAX_VALUE, 3).size()))
+                .isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A server shows only the targets that it has granted",
+            withExceptions = AssertionError.class)
+    void narrowsTheScopeByATargetThatIsNotGranted() throws IOException {
+        server.putEvent("e1", START, createTargetedDocument("utility", "device_type:battery"));
+
+        EventSpec spec = startCenter(server.getBaseUrl()).awaitEvent(EVENT_ID, _ -> true);
+
+        assertThat(spec.getScope().getDeviceTypesList()).containsExactly(DeviceType.BATTERY.ordinal());
     }
 
     @Test

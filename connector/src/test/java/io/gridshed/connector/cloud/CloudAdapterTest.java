@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.api.FakeCellLink;
@@ -454,6 +456,19 @@ class CloudAdapterTest {
         vendor.processDelayedCommands();
 
         assertThat(vendor.getSchedule("d0")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A batch cloud has no standby process", withExceptions = IllegalArgumentException.class)
+    void acceptsASecondProcessInARegion() {
+        List<ConnectorProcessConfig> processes = List.of(
+                new ConnectorProcessConfig("acme-1", "north", "127.0.0.1", "127.0.0.1", 7500),
+                new ConnectorProcessConfig("acme-2", "north", "127.0.0.1", "127.0.0.1", 7510));
+
+        var config = new ConnectorConfig(
+                "acme", ConnectorConfig.VENDOR_CLOUD_KIND, HttpVendorApi.MAPPER.createObjectNode(), processes);
+
+        assertThat(config.listProcesses("north")).isEqualTo(processes);
     }
 
     static LongStream streamSeeds() {

@@ -60,11 +60,13 @@ public final class CenterState {
     private final EventTable events;
     private final MeterRegistry meters;
     private final HomeHistory homeHistory;
+    private final ListingHistory listingHistory;
     private final OpenAdrTable openAdr;
     private final ApprovalTable approvals;
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
-    private final DeviceDirectory directory = new DeviceDirectory(version);
+    private final DeviceDirectory directory =
+            new DeviceDirectory(version, index -> getListingHistory().saveListing(index));
     private final PolicyTable policies = new PolicyTable(cells, outbox);
     private final RestrictionCoverage coverage;
     private final RestrictionExpiry expiry;
@@ -104,6 +106,7 @@ public final class CenterState {
         ledger = new PaymentLedger(store, version);
         resources = new ResourceTable(store, version);
         feed = new FeedTable(store);
+        listingHistory = new ListingHistory(directory, feed, store, version);
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
         messages = new RegistryMessages(directory, coverage);
@@ -120,6 +123,10 @@ public final class CenterState {
 
     public MeterRegistry getMeters() {
         return meters;
+    }
+
+    public ListingHistory getListingHistory() {
+        return listingHistory;
     }
 
     public HomeHistory getHomeHistory() {

@@ -21,6 +21,7 @@ import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.device.ScopeRecords;
 import io.gridshed.core.device.VendorGroups;
+import io.gridshed.core.feed.proto.DeviceListing;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.EventScopes;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +63,7 @@ public final class DeviceDirectory {
     private final List<Location> locations = new CopyOnWriteArrayList<>();
 
     private final IntColumn locationIndexes = new IntColumn();
+    private final IntConsumer beforeListingChange;
 
     /**
      * @param region the region that owns the device or, if it is being released or was removed, that owned it last
@@ -76,7 +79,9 @@ public final class DeviceDirectory {
      */
     public record LabelMatch(Set<String> regions, List<String> unknownLabels) {}
 
-    DeviceDirectory(StateVersion version) {
+    /** @param beforeListingChange gets the index of each device whose {@link #getListing} is about to change */
+    DeviceDirectory(StateVersion version, IntConsumer beforeListingChange) {
+        this.beforeListingChange = beforeListingChange;
         table = new DeviceTable(new MemoryRecordStore(), version::isVersion5);
         records = new DeviceTableView(() -> table);
     }
@@ -127,7 +132,10 @@ public final class DeviceDirectory {
 
     /** Returns the region in which the device is or will be, or the empty string if it is or will be removed. */
     public String getFinalRegion(int index) {
-        Location location = getLocation(index);
+        return getFinalRegion(getLocation(index));
+    }
+
+    private static String getFinalRegion(Location location) {
         return location.ownership() == DeviceOwnership.DEVICE_OWNERSHIP_OWNED
                 ? location.region()
                 : location.destinationRegion();
@@ -181,6 +189,25 @@ public final class DeviceDirectory {
 
     public String getHomeId(int index) {
         return records.getHomeId(index);
+    }
+
+    DeviceListing getListing(int index) {
+        return DeviceListing.newBuilder()
+                .setRegion(getFinalRegion(index))
+                .setHomeId(getHomeId(index))
+                .setSubstation(table.getName(DeviceField.SUBSTATION, index))
+                .setFeeder(table.getName(DeviceField.FEEDER, index))
+                .setProgram(table.getName(DeviceField.PROGRAM, index))
+                .setDeviceType(table.getValue(DeviceField.DEVICE_TYPE, index))
+                .build();
+    }
+
+    int getListingMark(int index) {
+        return table.getValue(DeviceField.LISTING_MARK, index);
+    }
+
+    void setListingMark(int index, int mark) {
+        table.setValue(DeviceField.LISTING_MARK, index, mark);
     }
 
     List<String> listUnknownIds(List<String> deviceIds) {
@@ -348,6 +375,14 @@ public final class DeviceDirectory {
 
     /** Never lowers the key generation, so that an import checked before a rotation does not undo it. */
     void updateAttributes(int index, DeviceRecord device) {
+        DeviceListing listing = getListing(index);
+        if (!listing.getHomeId().equals(device.getHomeId())
+                || !listing.getSubstation().equals(device.getSubstation())
+                || !listing.getFeeder().equals(device.getFeeder())
+                || !listing.getProgram().equals(device.getProgram())
+                || listing.getDeviceType() != device.getDeviceType()) {
+            beforeListingChange.accept(index);
+        }
         table.setRecord(index, device);
     }
 
@@ -421,6 +456,9 @@ public final class DeviceDirectory {
     }
 
     private void setLocation(int index, Location location) {
+        if (!getFinalRegion(location).equals(getFinalRegion(index))) {
+            beforeListingChange.accept(index);
+        }
         locationIndexes.setValue(index, addLocation(location));
         table.setValue(DeviceField.IS_OWNED, index, isRemoved(index) ? 0 : 1);
     }

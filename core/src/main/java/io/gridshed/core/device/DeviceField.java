@@ -53,5 +53,7 @@ public enum DeviceField {
     /** When this region last learned of a change of the device's present or former groups, in the same unit, or 0. */
     GROUP_CHANGE_SECONDS,
     /** 1 or 0, as in {@code DeviceRecord}. */
-    HAS_AMBIGUOUS_GROUP
+    HAS_AMBIGUOUS_GROUP,
+    /** Only at the center: the newest mark under which {@code ListingHistory} has saved the device, or 0. */
+    LISTING_MARK
 }

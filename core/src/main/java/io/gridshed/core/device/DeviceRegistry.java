@@ -9,6 +9,7 @@ import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,14 +104,11 @@ public interface DeviceRegistry {
 
     String getVendorGroup(int deviceIndex);
 
-    /** Returns the last connector for equipment that the device has left, or the empty string. */
-    String getFormerConnector(int deviceIndex);
+    /** Returns the connectors for equipment that the device has left, each with the time of that change, or 0 if another region owned it. */
+    Map<String, Long> getFormerConnectors(int deviceIndex);
 
     /** Returns until when the equipment may hold a curtailment from a former connector. No other connector can confirm its release. */
     long getFormerLeaseEndMillis(int deviceIndex);
-
-    /** Returns when the device left {@link #getFormerConnector} in this region, or 0. */
-    long getConnectorChangeMillis(int deviceIndex);
 
     /** Returns when this region last learned that the device has joined or left a vendor's group, or 0. */
     long getGroupChangeMillis(int deviceIndex);

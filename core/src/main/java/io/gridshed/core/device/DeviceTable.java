@@ -55,6 +55,7 @@ public final class DeviceTable {
     private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
     private final OwnershipTable ownershipTable = new OwnershipTable();
     private final FormerGroups formerGroups = new FormerGroups();
+    private final EarlierConnectors earlierConnectors = new EarlierConnectors();
     private final Map<DeviceField, LabelIndex> labelIndexes = new EnumMap<>(Map.of(
             DeviceField.SUBSTATION,
             new LabelIndex(),
@@ -91,6 +92,10 @@ public final class DeviceTable {
 
     public FormerGroups getFormerGroups() {
         return formerGroups;
+    }
+
+    public EarlierConnectors getEarlierConnectors() {
+        return earlierConnectors;
     }
 
     public ScopeRecords getScopeRecords() {
@@ -407,6 +412,11 @@ public final class DeviceTable {
                         .captureGroups()
                         .map(groups -> SnapshotPart.newBuilder()
                                 .setFormerGroups(groups)
+                                .build()),
+                earlierConnectors
+                        .captureConnectors()
+                        .map(connectors -> SnapshotPart.newBuilder()
+                                .setEarlierConnectors(connectors)
                                 .build()),
                 ImmutableSortedMap.copyOf(ownerships).values().stream()
                         .map(ownership -> SnapshotPart.newBuilder()

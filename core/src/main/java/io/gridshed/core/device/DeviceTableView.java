@@ -10,7 +10,9 @@ import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -166,18 +168,23 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
-    public String getFormerConnector(int deviceIndex) {
-        return table.get().getName(DeviceField.FORMER_CONNECTOR, deviceIndex);
+    public Map<String, Long> getFormerConnectors(int deviceIndex) {
+        if (getValue(DeviceField.FORMER_CONNECTOR, deviceIndex) == 0) {
+            return Map.of();
+        }
+        Map<String, Long> changeMillis = new HashMap<>();
+        changeMillis.put(
+                table.get().getName(DeviceField.FORMER_CONNECTOR, deviceIndex),
+                getTimeMillis(DeviceField.CONNECTOR_CHANGE_SECONDS, deviceIndex));
+        // The writer saves the last connector here before it overwrites the columns.
+        changeMillis.putAll(table.get().getEarlierConnectors().getChangeMillis(deviceIndex));
+        changeMillis.remove(getConnector(deviceIndex));
+        return changeMillis;
     }
 
     @Override
     public long getFormerLeaseEndMillis(int deviceIndex) {
         return getTimeMillis(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex);
-    }
-
-    @Override
-    public long getConnectorChangeMillis(int deviceIndex) {
-        return getTimeMillis(DeviceField.CONNECTOR_CHANGE_SECONDS, deviceIndex);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.EarlierRecords;
 import io.gridshed.core.device.VendorGroups;
@@ -34,6 +35,13 @@ final class RecordWriter {
             }
         }
         if (data.devices.leavesEquipmentConnector(deviceIndex, record)) {
+            data.devices
+                    .getEarlierConnectors()
+                    .setChangeMillis(
+                            deviceIndex,
+                            Maps.filterKeys(
+                                    data.registry.getFormerConnectors(deviceIndex),
+                                    name -> !name.equals(record.getConnector())));
             long endMillis = data.periods
                     .getLastEndsMillis(RoaringBitmap.bitmapOf(deviceIndex))
                     .get(deviceIndex);

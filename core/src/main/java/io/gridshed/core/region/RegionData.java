@@ -134,6 +134,7 @@ final class RegionData {
             case OWNERSHIP -> devices.putOwnership(part.getOwnership());
             case OWNERSHIP_GROUP -> devices.getOwnershipTable().restoreGroup(part.getOwnershipGroup());
             case FORMER_GROUPS -> devices.getFormerGroups().restoreGroups(part.getFormerGroups());
+            case EARLIER_CONNECTORS -> devices.getEarlierConnectors().restoreConnectors(part.getEarlierConnectors());
             case SHADOW_GROUP -> shadows.restoreGroup(part.getShadowGroup());
             case TIME_SERIES -> timeSeries.storeSeries(part.getTimeSeries());
             case PROGRAM -> programs.storeProgram(part.getProgram());

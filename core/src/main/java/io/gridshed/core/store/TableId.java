@@ -109,6 +109,8 @@ public enum TableId {
     FEED_PROGRESS(112),
     /** Name: {@code WebhookRecord}. */
     WEBHOOKS(113),
+    /** Device index, the last sequence for which it holds: {@code DeviceListing}. */
+    DEVICE_LISTINGS(114),
 
     // A region's result state.
     /** Attempt identifier, part index: the part's content. */

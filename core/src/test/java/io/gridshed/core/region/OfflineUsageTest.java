@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The program limits of devices that miss a command or receive it late. */
@@ -130,6 +131,26 @@ class OfflineUsageTest {
         north.confirmStates();
 
         assertThat(north.getDesiredState(0).action()).isInstanceOf(Action.Release.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only start_by ends a displacement that arrives after a break",
+            withExceptions = AssertionError.class)
+    void curtailsNoFirmwareWithoutStartByAfterABreakInWhichItMissedItsDisplacement() {
+        north.deliverEvent(
+                createSpec("E1", 1).setEndMillis(START_MILLIS + MINUTE_MILLIS).setRestoreWindowMillis(0));
+        north.addDevices("E1", 0);
+        long endMillis = north.getDesiredState(0).expiresAtMillis();
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+        north.addDevices("E2", 0);
+
+        north.advanceTo(endMillis + 4000);
+        north.confirmStates();
+
+        DesiredState state = north.getDesiredState(0);
+        assertThat(state.isCurtailment() && north.nowMillis < state.expiresAtMillis())
+                .isFalse();
     }
 
     @Test

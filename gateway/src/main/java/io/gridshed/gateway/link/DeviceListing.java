@@ -7,6 +7,7 @@ import io.gridshed.gateway.link.proto.LinkProfile;
 import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.gateway.shard.ControlReplica;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the devices that a connector serves, and those to which it still owes a release or the upload of earlier readings. */
 record DeviceListing(DeviceRegistry registry, ControlReplica control) {
@@ -25,12 +26,9 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
                 deviceIndex < endIndex && page.getProfilesCount() + page.getDepartedProfilesCount() < MAX_PAGE_SIZE;
                 deviceIndex++) {
             if (!registry.getConnector(deviceIndex).equals(connectorName)) {
-                if (isListedToFormerConnector(deviceIndex, connectorName)) {
-                    addDeparture(
-                            page,
-                            deviceIndex,
-                            getFormerDepartureMillis(deviceIndex),
-                            registry.getConnectorChangeMillis(deviceIndex));
+                Long changeMillis = findConnectorChangeMillis(deviceIndex, connectorName);
+                if (changeMillis != null) {
+                    addDeparture(page, deviceIndex, getFormerDepartureMillis(deviceIndex, changeMillis), changeMillis);
                 }
             } else if (registry.isOwned(deviceIndex)) {
                 page.addProfiles(createProfile(deviceIndex));
@@ -66,15 +64,17 @@ record DeviceListing(DeviceRegistry registry, ControlReplica control) {
                 .setHasComfortLimit(record.getComfortMinimumTenths() != 0 || record.getComfortMaximumTenths() != 0);
     }
 
-    /** Returns whether the device has left {@code connectorName} for another connector, and is still listed to it. */
-    boolean isListedToFormerConnector(int deviceIndex, String connectorName) {
-        return registry.getFormerConnector(deviceIndex).equals(connectorName)
-                && !registry.getConnector(deviceIndex).equals(connectorName)
-                && isListed(getFormerDepartureMillis(deviceIndex), registry.getConnectorChangeMillis(deviceIndex));
+    /** Returns when the device left {@code connectorName} for another connector, or null unless it is still listed to it. */
+    @Nullable
+    Long findConnectorChangeMillis(int deviceIndex, String connectorName) {
+        Long changeMillis = registry.getFormerConnectors(deviceIndex).get(connectorName);
+        return changeMillis != null && isListed(getFormerDepartureMillis(deviceIndex, changeMillis), changeMillis)
+                ? changeMillis
+                : null;
     }
 
-    private long getFormerDepartureMillis(int deviceIndex) {
-        return Math.max(registry.getFormerLeaseEndMillis(deviceIndex), registry.getConnectorChangeMillis(deviceIndex));
+    private long getFormerDepartureMillis(int deviceIndex, long changeMillis) {
+        return Math.max(registry.getFormerLeaseEndMillis(deviceIndex), changeMillis);
     }
 
     private boolean isListed(long departureMillis, long readingsEndMillis) {

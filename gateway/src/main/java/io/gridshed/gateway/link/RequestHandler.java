@@ -95,14 +95,18 @@ final class RequestHandler {
 
     private void answerRequest(ConnectorSession session, DeviceRequest request) {
         int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
+        Long connectorChangeMillis = request.getHasDeparted() && deviceIndex != DeviceIdTable.NOT_FOUND
+                ? listing.findConnectorChangeMillis(
+                        deviceIndex, session.getIdentity().connectorName())
+                : null;
         if (request.hasListDevicesPosition()) {
             session.queueResponse(createResponse(request)
                     .setPage(listing.listDevices(
                             session.getIdentity().connectorName(), request.getListDevicesPosition())));
         } else if (request.hasLoginPassword()) {
             answerLogin(session, request);
-        } else if (isFromFormerConnector(session, request, deviceIndex)) {
-            answerFormerConnector(session, request, deviceIndex);
+        } else if (connectorChangeMillis != null) {
+            answerFormerConnector(session, request, deviceIndex, connectorChangeMillis);
         } else if (!isAuthorized(session, request, deviceIndex)) {
             sendFailure(
                     session,
@@ -121,24 +125,18 @@ final class RequestHandler {
     }
 
     /** A former connector gets a release and may store earlier readings. Its reports of the device's state do not count. */
-    private void answerFormerConnector(ConnectorSession session, DeviceRequest request, int deviceIndex) {
+    private void answerFormerConnector(
+            ConnectorSession session, DeviceRequest request, int deviceIndex, long changeMillis) {
         if (request.hasSync()) {
             session.queueResponse(createResponse(request)
                     .setCurrent(CurrentState.newBuilder()
                             .setCommand(LinkCommand.newBuilder().setReleaseAtMs(0))
                             .setIsRemoved(true)));
         } else if (request.hasReadingChunk()) {
-            shardRequests.submitUpload(session, request, deviceIndex, registry.getConnectorChangeMillis(deviceIndex));
+            shardRequests.submitUpload(session, request, deviceIndex, changeMillis);
         } else if (request.hasMergeRegisters()) {
             mergeRegisters(session, request, deviceIndex);
         }
-    }
-
-    private boolean isFromFormerConnector(ConnectorSession session, DeviceRequest request, int deviceIndex) {
-        return request.getHasDeparted()
-                && deviceIndex != DeviceIdTable.NOT_FOUND
-                && listing.isListedToFormerConnector(
-                        deviceIndex, session.getIdentity().connectorName());
     }
 
     private void answerLogin(ConnectorSession session, DeviceRequest request) {

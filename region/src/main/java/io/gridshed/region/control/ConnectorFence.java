@@ -23,7 +23,10 @@ public record ConnectorFence(NodeContext context, RegionState state, ConnectorHu
                         .boxed()
                         .<String>mapMulti((deviceIndex, consumer) -> {
                             consumer.accept(state.getRegistry().getConnector(deviceIndex));
-                            consumer.accept(state.getRegistry().getFormerConnector(deviceIndex));
+                            state.getRegistry()
+                                    .getFormerConnectors(deviceIndex)
+                                    .keySet()
+                                    .forEach(consumer);
                         })
                         .collect(Collectors.toSet());
         return CompletableFuture.allOf(connectors.stream()
