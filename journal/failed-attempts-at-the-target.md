@@ -1,6 +1,7 @@
 # Attempts to hold the target better, which failed
 
 Each changed one rule of the closed loop, and was not kept. Figures are the true shed, as a share of the target. They are one or two seeds each.
+`StepScheduleTest`, `LargeDecreaseTest`, `MixedFleetTest` and `ControlledReturnTest` have the cases that are expected to fail.
 
 ## Late steps after gaps
 

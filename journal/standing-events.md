@@ -31,4 +31,7 @@ The deterministic simulation knew no event `ID-2` either, and failed in seed 14.
 
 - A cancel at one region's own API does not reach a later event.
 - A polled schedule gets its next event only while its server answers.
-- A poll still takes one request per about 20 granted targets, and cannot see a target that was not granted. The server decides both.
+- A poll still takes one request per about 20 granted targets, and cannot see a target that was not granted. The server decides both: OpenADR has no query for all targets, and the response is the same with and without a hidden one (`PollingTest.narrowsTheScopeByATargetThatIsNotGranted`, expected to fail).
+- An event that the upgrade from f5ea7f3c finds at zero, or after its present shed, does not continue. The checkpoint of version 5 drops its steps, and must do so on every replica.
+  Planning each such link anew would also revive the events that 44df8a5a has reported as ended for good, and that their owners have replaced: the two have the same state.
+  `StandingEventTest.dispatchesTheLaterShedOfALinkThatAnEarlierFormatConverted` is expected to fail.

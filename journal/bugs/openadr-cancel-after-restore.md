@@ -8,7 +8,6 @@
 
 **Fix.** A cancel of a derived identifier that has only dispatch events cancels those and stores a tombstone.
 
-**Left.** Such an event has no steps and accepts no amendment. A polled one that its server has deleted runs on: its identifier is a hash, so
-the center cannot ask for it. Both need the document in the regions.
+A polled event's remote identifier has since [gone to the regions](../restored-events.md#the-centers-last-decisions), and so has each document while the archive is unavailable.
 
-**Test.** `AmendmentTest.cancelsAnEventThatWasRecoveredWithoutItsDocument`. `PollingTest.cancelsARecoveredEventThatItsServerHasDeleted` is expected to fail.
+**Tests.** `AmendmentTest.cancelsAnEventThatWasRecoveredWithoutItsDocument` and `PollingTest.cancelsARecoveredEventThatItsServerHasDeleted`.

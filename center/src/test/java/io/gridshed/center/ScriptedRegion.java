@@ -46,7 +46,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
     final AtomicLong appliedIndex = new AtomicLong();
-    volatile boolean isStatusFailing;
+    public volatile boolean isStatusFailing;
     public volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
     /** The center then merges none, as in the time between a local action and its next status call. */

@@ -143,6 +143,7 @@ class AmendGuardTest {
         center.secondRegion.setCutOff(true);
 
         center.secondRegion.isEventStatusFailing = true;
+        center.secondRegion.isStatusFailing = true;
         amendEvent("target_mw: 1.6");
         assertThat(getStatus().shortfallMw()).isEqualTo(0.3);
 

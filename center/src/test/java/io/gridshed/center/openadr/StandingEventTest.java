@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One OpenADR event, served or polled, that outlasts the events which it dispatches. */
 class StandingEventTest {
@@ -324,6 +325,27 @@ class StandingEventTest {
         client.advanceMinutes(7 * DAY_MINUTES);
 
         client.awaitTarget(POLLED_ID + "-2", 500_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A link of version 5 does not say whether its later sheds are due",
+            withExceptions = AssertionError.class)
+    void dispatchesTheLaterShedOfALinkThatAnEarlierFormatConverted() {
+        String id = createEvent(createSchedule(programId));
+        OpenAdrObject.Builder converted = ObjectStore.createSuccessor(center.replica.readState(state ->
+                state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, id).orElseThrow()));
+        converted
+                .getLinkBuilder()
+                .clearRequestedEndMillis()
+                .clearNextShedMillis()
+                .clearPeriodEndMillis();
+        var _ = new ObjectStore(center.replica)
+                .commitObject(ObjectStore.createCaller("openadr"), "amend_event", converted);
+
+        center.advanceMinutes(20);
+
+        assertThat(center.sendGet("/events?active=true").body()).hasSize(1);
     }
 
     /** Returns a shed of 10 minutes on each day, without an end. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case also runs without its limit, which the true load must then exceed. */
 class ControlledReturnTest {
@@ -46,6 +47,16 @@ class ControlledReturnTest {
         var study = new ReturnStudy(LoopFleet.PHYSICAL.withBehavior(Map.of("time_factor", 30)), DEVICE_COUNT, 1, 1, 0);
 
         assertThat(study.runRamp(stop, 0.47, true).peakRatio()).isBetween(0.7, 1.0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A feeder's window has no feedback, so it leaves much of its limit unused",
+            withExceptions = AssertionError.class)
+    void returnsTheDevicesOfLimitedFeedersWithinThreeHours() {
+        ReturnStudy.Rebound rebound = createStudy(1).runRebound(true);
+
+        assertThat(rebound.returnHours()).isLessThan(3);
     }
 
     private static ReturnStudy createStudy(double eventHours) {

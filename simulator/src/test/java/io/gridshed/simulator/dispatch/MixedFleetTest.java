@@ -6,6 +6,7 @@ import com.google.common.primitives.Doubles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small runs of {@link MixedFleetStudy}. The sampling error of 30,000 devices is about 4% of the target. */
 class MixedFleetTest {
@@ -21,6 +22,17 @@ class MixedFleetTest {
 
         assertThat(Doubles.max(hold.getSteadyErrors())).isLessThan(0.12);
         assertThat(hold.coveredFraction()).isGreaterThan(0.95);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No report shows the vendor's lower shed before its delay has passed",
+            withExceptions = AssertionError.class)
+    void holdsTheTargetFromTheStartWithAVendorWhoseDevicesShedLess() {
+        var hold = MixedFleetStudy.holdTarget(
+                MixedFleetStudy.createLoop("weak-vendor", DEVICE_COUNT, 1), "E1", TARGET_WATTS, 10);
+
+        assertThat(hold.ratios()[8]).isBetween(0.92, 1.08);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.MeterSource;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs an event of six steps, one of them a gap, in the closed loop, and verifies it. */
 class StepScheduleTest {
@@ -38,6 +39,22 @@ class StepScheduleTest {
         assertThat((double) totals.shedWh()).isCloseTo(trueWh, within(0.025 * trueWh));
         assertThat(totals.coverage().expectedIntervalCount())
                 .isLessThanOrEqualTo(totals.treatedCount() * 5L * STEP_SECONDS / 300);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The occurrences share one control group, which shrinks with each",
+            withExceptions = AssertionError.class)
+    void holdsALateStepOnAppliancesThatRebound() {
+        var loop = new ClosedLoop(LoopFleet.PHYSICAL, ClosedLoop.ONE_REGION, 20_000, 1);
+        double targetWatts = 0.1 * submitSchedule(loop);
+
+        loop.runUntil(7 * STEP_SECONDS);
+
+        for (int seconds = 6 * STEP_SECONDS + 300; seconds < 7 * STEP_SECONDS; seconds += 60) {
+            assertThat(loop.getTrueShedWatts(seconds, seconds + 60) / targetWatts)
+                    .isBetween(0.9, 1.1);
+        }
     }
 
     /** Returns the capacity. */
