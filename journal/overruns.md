@@ -29,7 +29,7 @@ If an event that has curtailed the device still runs, it takes the interval. The
 
 ## Not settled
 
-A restore window or ramp of a device that has its command, a missed gap, and a missed cancel of an event that had not started.
+A restore window or ramp of a device that has its command. Nor is a missed cancel of an event that had not started, since such an event pays nothing by rule. A missed gap [is settled](bugs/missed-gap-unpaid.md).
 
 ## Wrong guess
 

@@ -14,10 +14,14 @@ import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.core.payments.proto.LostRuns;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 
 /** The routes of rates, payment runs and earnings. */
 public final class PaymentRoutes {
+    private static final long MAX_OVERPAYMENTS_BYTES = 1L << 30;
+
     private PaymentRoutes() {}
 
     public static List<Route> createRoutes(PaymentService payments) {
@@ -64,6 +68,18 @@ public final class PaymentRoutes {
                                 request -> payments.approveRun(
                                         Caller.fromRequest(request), getRunNumber(request), parseLostRuns(request))),
                 Route.defineRoute(
+                                "POST",
+                                PaymentRun.OVERPAYMENTS_PATH,
+                                Permission.APPROVE_PAYMENTS,
+                                "Before an approval, state what lost runs have paid for lost events, so that no season credit is paid again")
+                        .addQueryParameter(
+                                "billed_to", "The lost runs cover only events that start before this time. Required.")
+                        .acceptStream(MediaTypes.CSV, MAX_OVERPAYMENTS_BYTES)
+                        .respondWithJson(
+                                PaymentRun.class,
+                                request -> payments.keepOverpayments(
+                                        getRunNumber(request), parseBilledTo(request), request.openBody())),
+                Route.defineRoute(
                                 "GET",
                                 PaymentRun.BILLING_PATH,
                                 Permission.RUN_PAYMENTS,
@@ -96,6 +112,17 @@ public final class PaymentRoutes {
             case "offset" -> LostRuns.LOST_RUNS_OFFSET;
             default -> throw new InvalidInputException("lost_runs=" + value + " must be none or offset");
         };
+    }
+
+    private static Instant parseBilledTo(Request request) {
+        String value = request.findQueryParameter("billed_to").orElse("");
+        try {
+            Instant billedTo = Instant.parse(value);
+            Checks.checkTime("billed_to", billedTo);
+            return billedTo;
+        } catch (DateTimeParseException e) {
+            throw new InvalidInputException("billed_to=" + value + " must be a time such as 2027-08-01T00:00:00Z");
+        }
     }
 
     private static long getRunNumber(Request request) {

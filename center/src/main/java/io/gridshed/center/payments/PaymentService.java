@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.ProgramService;
+import io.gridshed.center.service.ProgramNames;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
@@ -30,6 +30,7 @@ import io.gridshed.core.verification.MeterSource;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogUnavailableException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -66,7 +67,7 @@ public final class PaymentService {
                         .anyMatch(Objects::nonNull),
                 "A rate needs one of usd_per_kwh, usd_per_event, usd_per_season, season and source");
         Rate.Builder rate = Rate.newBuilder()
-                .setProgram(ProgramService.normalizeName(request.program()))
+                .setProgram(ProgramNames.resolveName(replica, request.program()))
                 .setStartMillis(resolveMillis(request.from()));
         Optional.ofNullable(request.usdPerKwh())
                 .map(usd -> usd.movePointRight(ProgramRate.MICRO_USD_SCALE).longValueExact())
@@ -118,6 +119,12 @@ public final class PaymentService {
                     operation.getPaymentBuilder().setApproveRunNumber(runNumber).setLostRuns(lostRuns);
                 });
         return getRun(decision.getPaymentRunNumber());
+    }
+
+    /** See {@link KeptSeasonCredits}. */
+    PaymentRun keepOverpayments(long runNumber, Instant billedTo, InputStream overpayments) throws IOException {
+        new KeptSeasonCredits(replica).bookCredits(runNumber, billedTo, overpayments);
+        return getRun(runNumber);
     }
 
     public PaymentRun getRun(long runNumber) {

@@ -88,11 +88,7 @@ final class RunAttempt {
 
     /** Returns all events in order of start. */
     private List<PastEvent> listEvents() {
-        return Stream.iterate(
-                        readEventPage(Long.MAX_VALUE),
-                        page -> !page.isEmpty(),
-                        page -> readEventPage(page.getLast().getEventNumber()))
-                .flatMap(List::stream)
+        return streamEvents(replica)
                 .map(event -> new PastEvent(
                         event.getEventId(),
                         event.getStartMillis(),
@@ -102,7 +98,15 @@ final class RunAttempt {
                 .toList();
     }
 
-    private List<EventRecord> readEventPage(long beforeNumber) {
+    static Stream<EventRecord> streamEvents(CenterReplica replica) {
+        return Stream.iterate(
+                        readEventPage(replica, Long.MAX_VALUE),
+                        page -> !page.isEmpty(),
+                        page -> readEventPage(replica, page.getLast().getEventNumber()))
+                .flatMap(List::stream);
+    }
+
+    private static List<EventRecord> readEventPage(CenterReplica replica, long beforeNumber) {
         return replica.readState(state -> state.getEvents().listNewestEvents(beforeNumber, EVENT_PAGE_SIZE));
     }
 
@@ -240,7 +244,9 @@ final class RunAttempt {
         }
         seasons.forEach((name, owed) -> {
             LedgerItem item = LedgerItem.newBuilder().setSeason(name).build();
-            writer.writeItem(item, readBooked(item), owed);
+            BookedEntitlements booked = readBooked(item);
+            owed.addCredits(booked.filterKeptCredits());
+            writer.writeItem(item, booked, owed);
         });
     }
 
@@ -250,19 +256,23 @@ final class RunAttempt {
 
     private Collection<Rate> listRatesInForce(PastEvent event, ResultVersion version) {
         ZoneId zone = version.regions().getFirst().manifest().parameters().timeZone();
-        String year = Integer.toString(
-                Instant.ofEpochMilli(event.startMillis).atZone(zone).getYear());
         Map<String, Rate> ratesByProgram = new TreeMap<>();
         for (Rate rate : rates) {
             if (rate.getStartMillis() <= event.startMillis) {
                 ratesByProgram.put(
                         rate.getProgram(),
-                        rate.getSeason().isEmpty()
-                                ? rate.toBuilder().setSeason(year).build()
-                                : rate);
+                        rate.toBuilder()
+                                .setSeason(resolveSeason(rate, event.startMillis, zone))
+                                .build());
             }
         }
         return ratesByProgram.values();
+    }
+
+    static String resolveSeason(Rate rate, long timeMillis, ZoneId zone) {
+        return rate.getSeason().isEmpty()
+                ? Integer.toString(Instant.ofEpochMilli(timeMillis).atZone(zone).getYear())
+                : rate.getSeason();
     }
 
     private static ResultReference referenceResult(ResultVersion version) {

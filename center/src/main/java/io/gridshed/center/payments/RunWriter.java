@@ -18,6 +18,7 @@ import io.gridshed.core.payments.proto.LineTotals;
 import io.gridshed.core.payments.proto.Omissions;
 import io.gridshed.core.payments.proto.PageList;
 import io.gridshed.core.payments.proto.RunRecord;
+import io.gridshed.core.payments.proto.RunState;
 import io.gridshed.core.payments.proto.RunStep;
 import io.gridshed.replication.ArchiveScope;
 import java.util.List;
@@ -43,7 +44,10 @@ final class RunWriter {
     /** Claims {@code run}, which fences all earlier attempts. Afterwards this node's state has all of their items. */
     RunWriter(CenterReplica replica, RunRecord run) {
         this.replica = replica;
-        position = RunStep.newBuilder().setRunNumber(run.getRunNumber()).setAttempt(run.getAttempt() + 1);
+        position = RunStep.newBuilder()
+                .setRunNumber(run.getRunNumber())
+                .setAttempt(run.getAttempt() + 1)
+                .setIsReconciliation(run.getState() == RunState.RUN_STATE_READY);
         appendStep(position.clone().setClaim(true));
         position.setItemIndex(replica.readState(CenterState::getLedger)
                 .getRun(run.getRunNumber())
@@ -60,6 +64,11 @@ final class RunWriter {
             List<LedgerLine> lines = booked.computeDifferences(owed, bucket);
             if (lines.isEmpty()) {
                 continue;
+            }
+            if (item.getIsKept()) {
+                lines = lines.stream()
+                        .map(line -> line.toBuilder().clearAmountCents().build())
+                        .toList();
             }
             lines.forEach(line -> addLine(totals, line));
             buckets.add(bucket);

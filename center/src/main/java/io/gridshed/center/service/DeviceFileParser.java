@@ -258,10 +258,14 @@ final class DeviceFileParser {
     /** A device of an undefined program would have no limits. */
     private String parseProgram(String enrolledName) {
         String name = program.isPresent() ? readName(program) : enrolledName;
-        if (!name.isEmpty() && !name.equals(enrolledName) && !programs.contains(name)) {
+        if (name.isEmpty() || name.equals(enrolledName) || programs.contains(name)) {
+            return name;
+        }
+        List<String> matches = ProgramNames.listMatches(programs, name);
+        if (matches.size() != 1) {
             throw program.createError("is not one of " + programs + "; define it first with 'program set'");
         }
-        return name;
+        return matches.getFirst();
     }
 
     static String readName(Column column) {

@@ -5,13 +5,11 @@ import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.ProgramDefinition;
 import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.UpdateProgram;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
@@ -69,23 +67,14 @@ public final class ProgramService {
                 ProgramService::describeProgram);
     }
 
-    private static UpdateProgram convertLimits(String name, ProgramLimits limits) {
-        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(normalizeName(name));
+    private UpdateProgram convertLimits(String name, ProgramLimits limits) {
+        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(ProgramNames.resolveName(replica, name));
         Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
         Optional.ofNullable(limits.maxEventDurationS())
                 .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
         Optional.ofNullable(limits.minRestS()).ifPresent(seconds -> update.setMinRestMillis(seconds * 1000));
         Optional.ofNullable(limits.seasonStart()).map(Instant::toEpochMilli).ifPresent(update::setSeasonStartMillis);
         return update.build();
-    }
-
-    /** Checks a program's name, and normalizes it as a device file's is. */
-    public static String normalizeName(String text) {
-        String name = Checks.normalizeName(text);
-        Checks.checkInput(
-                DeviceIdTable.isValidId(name),
-                "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
-        return name;
     }
 
     private static ProgramDefinition describeProgram(Program program) {

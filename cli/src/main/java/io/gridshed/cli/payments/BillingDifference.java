@@ -5,6 +5,7 @@ import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.payments.PaymentRun;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -180,6 +181,23 @@ final class BillingDifference {
         return amountsByPayee.values().stream()
                 .mapToLong(Amounts::computeOverpaymentCents)
                 .sum();
+    }
+
+    /** Writes the overpayments that stay with their payees, which are none unless {@code keepsOverpayments}. */
+    void writeKeptOverpayments(OutputStream output, boolean keepsOverpayments) throws IOException {
+        try (var csv = new CsvWriter(output, PaymentRun.OVERPAYMENT_COLUMNS)) {
+            for (var entry : amountsByPayee.entrySet()) {
+                long cents = entry.getValue().computeOverpaymentCents();
+                if (keepsOverpayments && cents > 0) {
+                    Payee payee = entry.getKey();
+                    csv.addText(payee.accountId)
+                            .addText(payee.homeId)
+                            .addText(payee.program)
+                            .addNumber(cents)
+                            .endRow();
+                }
+            }
+        }
     }
 
     /** Writes the format of a billing export. */

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableList;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.OutputFiles;
+import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventSummary;
@@ -12,6 +13,7 @@ import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.payments.PaymentRun;
 import io.gridshed.client.payments.ProgramRate;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -28,6 +30,7 @@ import picocli.CommandLine.Parameters;
         name = "reconcile",
         description = "Approve the first run after a restore, and write for billing only what lost runs have not paid.")
 final class ReconcileCommand extends OperatorCommand {
+
     @Parameters(index = "0", paramLabel = "RUN")
     private long runNumber;
 
@@ -69,10 +72,11 @@ final class ReconcileCommand extends OperatorCommand {
             difference.readBillingExport(file);
         }
         List<Long> lostRuns = difference.listLostRuns();
-        if (!lostRuns.isEmpty()) {
-            subtractLostRuns(client, run, difference, lostRuns);
-        }
+        Instant billedEnd = lostRuns.isEmpty() ? null : subtractLostRuns(client, run, difference, lostRuns);
         OutputFiles.writeNewFile(outputFile, output -> {
+            if (billedEnd != null && run.state() == PaymentRun.State.READY) {
+                sendKeptOverpayments(client, difference, billedEnd);
+            }
             client.sendRequest(
                     ApiRequest.createRequest("POST", PaymentRun.APPROVAL_PATH, runNumber)
                             .withQuery("lost_runs", lostRuns.isEmpty() ? "none" : "offset")
@@ -92,8 +96,23 @@ final class ReconcileCommand extends OperatorCommand {
         return ExitStatus.SUCCESS;
     }
 
-    /** Throws if the amounts for billing depend on something that the operator has not stated. */
-    private void subtractLostRuns(
+    private void sendKeptOverpayments(OperatorClient client, BillingDifference difference, Instant billedEnd)
+            throws IOException {
+        Path file = Files.createTempFile("gridshed-overpayments", ".csv");
+        try {
+            difference.writeKeptOverpayments(Files.newOutputStream(file), "keep".equals(overpayments));
+            client.sendRequest(
+                    ApiRequest.createRequest("POST", PaymentRun.OVERPAYMENTS_PATH, runNumber)
+                            .withQuery("billed_to", billedEnd)
+                            .withFile(MediaTypes.CSV, file),
+                    PaymentRun.class);
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    /** Returns the end of the lost runs' period. Throws if the amounts for billing depend on something that the operator has not stated. */
+    private Instant subtractLostRuns(
             OperatorClient client, PaymentRun run, BillingDifference difference, List<Long> lostRuns)
             throws IOException {
         Instant restoreTime = findRestoreTime(client, run, lostRuns.getLast());
@@ -108,7 +127,7 @@ final class ReconcileCommand extends OperatorCommand {
             difference.readRunLines(lines, unbilled);
         }
         if ("reclaim".equals(overpayments)) {
-            return;
+            return billedEnd;
         }
         Checks.checkInput(
                 !run.to().isBefore(billedEnd),
@@ -128,6 +147,7 @@ final class ReconcileCommand extends OperatorCommand {
                                 runNumber,
                                 billedEnd,
                                 run.omissionCount()));
+        return billedEnd;
     }
 
     private void printAmbiguousPayees(List<String> descriptions) {

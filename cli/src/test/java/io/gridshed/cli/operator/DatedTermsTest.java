@@ -68,6 +68,21 @@ class DatedTermsTest {
     }
 
     @Test
+    void resolvesAProgramsNameInAnotherLetterCase() throws IOException {
+        cluster.runForJson("program set heating --usd-per-event 1 --rates-from 2020-06-01");
+        cluster.runForJson("program set Heating --usd-per-event 2 --rates-from 2020-07-01 --min-rest 1h");
+        cluster.runForJson("program set Default --usd-per-event 3 --rates-from 2020-07-01");
+        cluster.runForJson(
+                "device import", writeFile("device_id,region,device_type,rated_kw,program\nh,north,battery,5,HEATING"));
+
+        assertThat(cluster.runForJson("program list").findValuesAsText("name")).containsExactly("default", "heating");
+        assertThat(cluster.runForJson("payment rates").findValuesAsText("program"))
+                .containsExactly("default", "heating", "heating");
+        assertThat(cluster.runForJson("device show h").findValuesAsText("program"))
+                .containsExactly("heating");
+    }
+
+    @Test
     void refusesADateWithoutARate() {
         assertThat(cluster.runCli("program set cooling --rates-from 2020-06-01").exitStatus())
                 .isEqualTo(ExitStatus.INVALID_INPUT);

@@ -94,6 +94,20 @@ class BillingDifferenceTest {
     }
 
     @Test
+    void writesOnlyTheOverpaymentsThatAreKept() throws IOException {
+        readExport("R2-1,2,A1,lost-event,summer,2700\nR2-2,2,A2,explained,summer,100\n");
+        readRunLines("A1,lost-event,summer,100,before-restore,,0,100\nA2,explained,summer,100,before-restore,,0,100\n");
+        var kept = new ByteArrayOutputStream();
+        var reclaimed = new ByteArrayOutputStream();
+
+        difference.writeKeptOverpayments(kept, /* keepsOverpayments= */ true);
+        difference.writeKeptOverpayments(reclaimed, /* keepsOverpayments= */ false);
+
+        assertThat(kept.toString(UTF_8).lines().skip(1)).containsExactly("A1,lost-event,summer,2600");
+        assertThat(reclaimed.toString(UTF_8).lines().skip(1)).isEmpty();
+    }
+
+    @Test
     void listsEachPayeeWhoseAmountDependsOnWhetherACorrectionWasBilled() throws IOException {
         readExport("""
                 R2-1,2,A1,lowered,summer,800

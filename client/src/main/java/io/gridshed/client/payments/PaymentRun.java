@@ -33,6 +33,8 @@ public record PaymentRun(
     public static final String APPROVAL_PATH = PATH + "/approval";
     public static final String BILLING_PATH = PATH + "/billing";
     public static final String LINES_PATH = PATH + "/lines";
+    public static final String OVERPAYMENTS_PATH = PATH + "/kept-overpayments";
+    public static final List<String> OVERPAYMENT_COLUMNS = List.of("account_id", "home_id", "program", "amount_cents");
 
     /** Only an approved run counts. */
     public enum State {

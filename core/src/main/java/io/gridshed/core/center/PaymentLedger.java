@@ -212,7 +212,7 @@ public final class PaymentLedger {
             return run.getState() == RunState.RUN_STATE_SUPERSEDED
                     && step.getPurgeEndBucket() > run.getPurgedBucketCount();
         }
-        return run.getState() == RunState.RUN_STATE_RUNNING
+        return run.getState() == (step.getIsReconciliation() ? RunState.RUN_STATE_READY : RunState.RUN_STATE_RUNNING)
                 && (step.hasClaim()
                         ? step.getAttempt() == run.getAttempt() + 1
                         : step.getAttempt() == run.getAttempt() && step.getItemIndex() == run.getItemCount());

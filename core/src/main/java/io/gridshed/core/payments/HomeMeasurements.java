@@ -138,6 +138,7 @@ public final class HomeMeasurements {
                 .setHomeId(line.getHomeId())
                 .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
                 .setIsMeasured(true)
+                .setEarnsCredits(!line.getIsIneligible())
                 .setShedWh(line.getMeasuredWh());
     }
 
@@ -252,6 +253,7 @@ public final class HomeMeasurements {
                                         ? Participation.PARTICIPATION_TREATED
                                         : Participation.PARTICIPATION_CONTROL)
                         .setMeasuredWh(measuredWh + sum.getLostShedWh())
+                        .setIsIneligible(!sum.getEarnsCredits())
                         .build(),
                 sum.getIsTreated() && !isMeasured && sum.getLostShedWh() == 0);
     }
@@ -260,14 +262,16 @@ public final class HomeMeasurements {
         addProgramRow(
                 program,
                 row.setHomeId(resolveHomeId(participant.homeId(), participant.deviceId()))
-                        .setIsTreated(participant.treated()));
+                        .setIsTreated(participant.treated())
+                        .setEarnsCredits(participant.earnsCredits()));
     }
 
     private void addOtherHome(Participant participant, OtherHome other, MeasuredRow.Builder row) {
         addProgramRow(
                 other.program(),
                 row.setHomeId(resolveHomeId(other.homeId(), participant.deviceId()))
-                        .setIsTreated(other.treated()));
+                        .setIsTreated(other.treated())
+                        .setEarnsCredits(participant.earnsCredits() || !other.treated()));
     }
 
     private void addProgramRow(String program, MeasuredRow.Builder row) {

@@ -16,7 +16,14 @@ public final class SeasonEntitlements implements Entitlements {
     private record SeasonEvent(Entitlements participants, Map<String, Long> centsByProgram) {}
 
     private final List<SeasonEvent> events = new ArrayList<>();
+    private final List<Entitlements> fixedCredits = new ArrayList<>();
     private final RoaringBitmap buckets = new RoaringBitmap();
+
+    /** Adds credits that are owed whatever the events are. Of two for one payee, the first counts. */
+    public void addCredits(Entitlements credits) {
+        fixedCredits.add(credits);
+        buckets.or(credits.getBuckets());
+    }
 
     /** Adds the next event in order of start, with those of its rates that belong to this season. */
     public void addEvent(Entitlements participants, List<Rate> rates) {
@@ -37,10 +44,11 @@ public final class SeasonEntitlements implements Entitlements {
     @Override
     public List<LedgerLine> listLines(int bucket) {
         Set<LedgerLine> credits = new TreeSet<>(KEY_ORDER);
+        fixedCredits.forEach(fixed -> credits.addAll(fixed.listLines(bucket)));
         for (SeasonEvent event : events) {
             for (LedgerLine line : event.participants.listLines(bucket)) {
                 Long cents = event.centsByProgram.get(line.getProgram());
-                if (cents != null) {
+                if (cents != null && !line.getIsIneligible()) {
                     credits.add(line.toBuilder()
                             .clearMeasuredWh()
                             .clearCreditedWh()

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One device's or home's curtailment periods in all events, and the division of its intervals among those events.
@@ -26,6 +27,7 @@ final class DeviceTimeline {
     /**
      * @param weight multiplies the time of the period, relative to those of the other devices of a home
      * @param overrunEndMillis see {@link EventExtent#findOverrunEndMillis}
+     * @param missedPause the times that are settled although the event had paused
      */
     record Period(
             EventExtent extent,
@@ -34,7 +36,8 @@ final class DeviceTimeline {
             long endMillis,
             int deviceIndex,
             long weight,
-            long overrunEndMillis) {
+            long overrunEndMillis,
+            @Nullable Range<Long> missedPause) {
         boolean overlapsRange(long fromMillis, long toMillis) {
             return startMillis < toMillis && endMillis > fromMillis;
         }

@@ -14,10 +14,14 @@ import io.gridshed.core.region.PeriodCohort;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.VerificationParameters;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -51,7 +55,11 @@ final class EventExtent {
     /** The event's last log index up to its window's end; 0 if it settles no overrun. */
     private final long lastWindowLogIndex;
 
+    private final NavigableMap<Long, Long> lastLogIndexesByPauseStart = new TreeMap<>();
+
+    /** Those that may have missed their release at the window's end, or a pause. */
     private final RoaringBitmap overrunDevices = new RoaringBitmap();
+
     private final ImmutableListMultimap<Integer, PeriodCohort> cohortsByPage;
     private final ImmutableListMultimap<Integer, Selection> selectionsByPage;
 
@@ -63,21 +71,19 @@ final class EventExtent {
         intervalMillis = parameters.intervalSeconds() * 1000L;
         reboundEndMillis = window.rampOutEndMillis() + parameters.countReboundIntervals() * intervalMillis;
         lastWindowLogIndex = parameters.resolveMethodVersion() >= 5 && window.startMillis() < window.endMillis()
-                ? LongStream.concat(
-                                event.changes().stream()
-                                        .filter(change -> change.timeMillis() <= window.endMillis())
-                                        .mapToLong(AssignmentChange::logIndex),
-                                event.revisions().stream()
-                                        .filter(revision -> revision.timeMillis() <= window.endMillis())
-                                        .mapToLong(EventRevision::logIndex))
-                        .max()
-                        .orElse(0)
+                ? findLastLogIndex(event, window.endMillis())
                 : 0;
+        if (lastWindowLogIndex > 0) {
+            pauses.asRanges()
+                    .forEach(pause -> lastLogIndexesByPauseStart.put(
+                            pause.lowerEndpoint(), findLastLogIndex(event, pause.lowerEndpoint())));
+        }
         List<PeriodCohort> cohorts = Streams.stream(event.periods().getCohorts())
                 .map(cohort -> cohort.withDevices(RoaringBitmap.and(cohort.devices(), participants)))
                 .toList();
         cohorts.stream()
-                .filter(cohort -> findOverrunEndMillis(cohort, cohort.getLatestEndMillis()) > window.endMillis())
+                .filter(cohort -> findOverrunEndMillis(cohort, cohort.getLatestEndMillis()) > window.endMillis()
+                        || findMissedPause(cohort, cohort.getLatestEndMillis()) != null)
                 .forEach(cohort -> overrunDevices.or(cohort.devices()));
         cohortsByPage = DevicePages.indexByPage(cohorts, PeriodCohort::devices);
         selectionsByPage = DevicePages.indexByPage(
@@ -86,6 +92,18 @@ final class EventExtent {
                                 change.logIndex(), RoaringBitmap.and(change.addedDevices(), participants)))
                         .toList(),
                 Selection::devices);
+    }
+
+    private static long findLastLogIndex(RegionEvent event, long timeMillis) {
+        return LongStream.concat(
+                        event.changes().stream()
+                                .filter(change -> change.timeMillis() <= timeMillis)
+                                .mapToLong(AssignmentChange::logIndex),
+                        event.revisions().stream()
+                                .filter(revision -> revision.timeMillis() <= timeMillis)
+                                .mapToLong(EventRevision::logIndex))
+                .max()
+                .orElse(0);
     }
 
     RegionEvent getEvent() {
@@ -109,11 +127,30 @@ final class EventExtent {
         if (supersededIndex == 0 || supersededIndex > lastWindowLogIndex || hasEndedBy(cohort.getStartMillis())) {
             return window.endMillis();
         }
-        long roundedMillis = Math.floorDiv(periodEndMillis + intervalMillis / 2, intervalMillis) * intervalMillis;
-        return Math.clamp(roundedMillis, window.endMillis(), reboundEndMillis);
+        return Math.clamp(roundToInterval(periodEndMillis), window.endMillis(), reboundEndMillis);
     }
 
-    /** Returns false if no participant from {@code firstIndex} to {@code endIndex}, exclusive, has an overrun. */
+    /**
+     * Returns the times from a pause's start in which a period went on because the device had not confirmed the command that replaced
+     * it. They end before the period's own restore window, and have each interval of which they cover half.
+     */
+    private @Nullable Range<Long> findMissedPause(PeriodCohort cohort, long periodEndMillis) {
+        Map.Entry<Long, Long> pause = lastLogIndexesByPauseStart.higherEntry(cohort.getStartMillis());
+        long supersededIndex = cohort.period().getSupersededIndex();
+        if (pause == null || supersededIndex == 0 || supersededIndex > pause.getValue()) {
+            return null;
+        }
+        long endMillis = Math.min(periodEndMillis, cohort.period().getRestoreStartMillis());
+        return pause.getKey() < Math.min(endMillis, roundToInterval(endMillis))
+                ? Range.closedOpen(pause.getKey(), roundToInterval(endMillis))
+                : null;
+    }
+
+    private long roundToInterval(long timeMillis) {
+        return Math.floorDiv(timeMillis + intervalMillis / 2, intervalMillis) * intervalMillis;
+    }
+
+    /** Returns false if no participant from {@code firstIndex} to {@code endIndex}, exclusive, has an overrun or missed a pause. */
     boolean mayOverrun(int firstIndex, int endIndex) {
         return overrunDevices.intersects(firstIndex, endIndex);
     }
@@ -196,6 +233,7 @@ final class EventExtent {
                 endMillis,
                 deviceIndex,
                 weight,
-                findOverrunEndMillis(cohort, endMillis));
+                findOverrunEndMillis(cohort, endMillis),
+                findMissedPause(cohort, endMillis));
     }
 }

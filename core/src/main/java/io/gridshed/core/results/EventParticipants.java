@@ -60,7 +60,6 @@ public final class EventParticipants implements ParticipantPages {
     private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
-    private final List<IntervalRange> pauses;
     private final ReadingLoader statusLoader;
 
     /** All events must be as of the same control index. */
@@ -88,7 +87,6 @@ public final class EventParticipants implements ParticipantPages {
         this.parameters = parameters;
         this.creditedIntervals = creditedIntervals;
         this.registry = registry;
-        pauses = EventWindow.listPauses(event, parameters);
         facts = parameters.resolveEventFacts();
 
         strata = Strata.fromDesign(event.design());
@@ -229,6 +227,8 @@ public final class EventParticipants implements ParticipantPages {
             excluded = IntervalRange.fromRangeSet(remaining);
         }
         ownership.addExclusions(lost, intervalShares);
+        boolean isIneligible = roster.getIneligibleDevices().contains(deviceIndex)
+                && !reported.hasCurtailedReading(deviceIndex, excluded);
         boolean hasShares = parameters.resolveMethodVersion() >= 4;
         return new Participant(
                 member.deviceId(),
@@ -239,7 +239,7 @@ public final class EventParticipants implements ParticipantPages {
                 separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
-                mergeRanges(Iterables.concat(excluded, pauses, lost)),
+                mergeRanges(Iterables.concat(excluded, ownership.listPauses(timeline), lost)),
                 MeteringKind.ALL.get(record.getMeteringKind()).getExternalName(),
                 shares.handoverSeconds(),
                 hasShares ? intervalShares : null,
@@ -249,7 +249,8 @@ public final class EventParticipants implements ParticipantPages {
                 hasShares
                         ? ImmutableList.copyOf(Iterables.concat(
                                 enrolled.listOtherHomes(), treatedHomes.listOtherPrograms(deviceIndex)))
-                        : null);
+                        : null,
+                (hasShares && isIneligible) ? Boolean.TRUE : null);
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {

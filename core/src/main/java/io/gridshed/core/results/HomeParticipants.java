@@ -55,7 +55,6 @@ public final class HomeParticipants implements ParticipantPages {
     private final EventCommands commands;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
-    private final List<IntervalRange> pauses;
     private final Int2IntMap strataByFirstDevice = new Int2IntOpenHashMap();
 
     /**
@@ -75,7 +74,6 @@ public final class HomeParticipants implements ParticipantPages {
         this.registry = registry;
         this.parameters = parameters;
         this.creditedIntervals = creditedIntervals;
-        pauses = EventWindow.listPauses(event, parameters);
         strata = Strata.fromDesign(event.design());
         units = new EventUnits(registry.getUnits(), strata);
         commands = new EventCommands(event, parameters);
@@ -214,12 +212,13 @@ public final class HomeParticipants implements ParticipantPages {
     }
 
     /** Returns the further homes and programs of the home's participants. The revenue meter cannot divide the shed among them. */
-    private List<OtherHome> listOtherHomes(int[] devices, DeviceRecord record, Int2ObjectMap<RosterMember> members) {
+    private List<OtherHome> listOtherHomes(
+            int[] devices, DeviceRecord record, boolean isIneligible, Int2ObjectMap<RosterMember> members) {
         return IntStream.of(devices)
                 .filter(roster.getParticipants()::contains)
                 .mapToObj(members)
                 .flatMap(member -> member.enrollments().stream())
-                .filter(enrollment -> !enrollment.hasSamePayee(record))
+                .filter(enrollment -> !enrollment.hasSamePayee(record) || (isIneligible && !enrollment.isTreated()))
                 .map(enrollment -> new Enrollment(
                                 enrollment.record(), enrollment.isTreated(), RosterMember.NO_INTERVALS)
                         .toOtherHome())
@@ -241,7 +240,8 @@ public final class HomeParticipants implements ParticipantPages {
                         ? event.design().getSurveyMillis()
                         : strata.getSurveyMillis(stratum % strata.getStratumCount()),
                 parameters.resolveEventFacts().findFirstInterval(stratum));
-        IntervalOwnership.Shares shares = ownership.divideIntervals(member, ownership.buildHomeTimeline(devices));
+        DeviceTimeline timeline = ownership.buildHomeTimeline(devices);
+        IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(lost, intervalShares);
@@ -250,6 +250,8 @@ public final class HomeParticipants implements ParticipantPages {
                 listChangedIntervals(
                         record.getHomeId(), member.isTreated() ? selected : devices, member.isTreated(), members)));
         ownership.addExclusions(unowned, intervalShares);
+        boolean isIneligible =
+                member.isTreated() && IntStream.of(selected).allMatch(roster.getIneligibleDevices()::contains);
         return new Participant(
                 member.deviceId(),
                 firstIndex,
@@ -259,7 +261,8 @@ public final class HomeParticipants implements ParticipantPages {
                 stratum,
                 member.isTreated(),
                 commands.describeDevices(selected),
-                EventParticipants.mergeRanges(Iterables.concat(shares.excludedIntervals(), pauses, lost, unowned)),
+                EventParticipants.mergeRanges(
+                        Iterables.concat(shares.excludedIntervals(), ownership.listPauses(timeline), lost, unowned)),
                 Participant.PREMISES_METERING,
                 shares.handoverSeconds(),
                 intervalShares,
@@ -273,6 +276,7 @@ public final class HomeParticipants implements ParticipantPages {
                                 .map(units::findUnit)
                                 .orElse(null),
                 record.getProgram(),
-                listOtherHomes(devices, record, members));
+                listOtherHomes(devices, record, isIneligible, members),
+                isIneligible ? Boolean.TRUE : null);
     }
 }

@@ -2,6 +2,8 @@ package io.gridshed.core.results;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.DeviceTimeline.Period;
 import io.gridshed.core.verification.BaselineMethod;
@@ -50,6 +52,7 @@ final class IntervalOwnership {
     private final EventExtent ownExtent;
     private final List<EventExtent> otherExtents;
     private final boolean hasHandovers;
+    private final List<IntervalRange> pauses;
 
     /** The parts of the adjustment periods that lie outside {@link #measured}. */
     private final List<IntervalRange> adjustmentRanges = new ArrayList<>();
@@ -70,6 +73,7 @@ final class IntervalOwnership {
                 adjustmentRanges.add(new IntervalRange(start, end));
             }
         }
+        pauses = EventWindow.listPauses(event, parameters);
         ownExtent = new EventExtent(event, participants, parameters);
         otherExtents = otherEvents.stream()
                 .filter(other -> RoaringBitmap.intersects(participants, other.selectedDevices()))
@@ -113,6 +117,22 @@ final class IntervalOwnership {
                 shares.add(IntervalShare.createExclusion(range));
             }
         }
+    }
+
+    /** Returns the intervals of the event's pauses, less those that a device of {@code timeline} has missed. */
+    List<IntervalRange> listPauses(@Nullable DeviceTimeline timeline) {
+        if (timeline == null || pauses.isEmpty()) {
+            return pauses;
+        }
+        RangeSet<Integer> offsets = IntervalRange.toRangeSet(pauses);
+        for (Period period : timeline.getPeriods()) {
+            Range<Long> missed = period.missedPause();
+            if (missed != null && period.extent().equals(ownExtent)) {
+                offsets.remove(
+                        Range.closedOpen(computeOffset(missed.lowerEndpoint()), computeOffset(missed.upperEndpoint())));
+            }
+        }
+        return IntervalRange.fromRangeSet(offsets);
     }
 
     Shares divideIntervals(Member member, @Nullable DeviceTimeline timeline) {

@@ -2,6 +2,7 @@ package io.gridshed.core.results;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.RangeSet;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.RegionEvent;
@@ -14,21 +15,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/**
- * Finds the intervals of one page in which a device obeyed an event of format version 4 or earlier, although its log has no period for
- * them. That version logged no confirmations, so only the status of a reading shows that a device had missed a command.
- */
+/** What the statuses of one page's readings show of an event, where the control log does not tell whether a device obeyed it. */
 final class ReportedCredit {
     private final RegionEvent event;
     private final int windowCount;
     private final Supplier<Optional<ReadingBlock>> block;
+    private final Supplier<Boolean> assumesConfirmations;
 
     /** @param statusLoader returns blocks with applied indexes */
     ReportedCredit(RegionEvent event, int windowCount, int firstIndex, ReadingLoader statusLoader) {
         this.event = event;
         this.windowCount = windowCount;
-        block = Suppliers.memoize(() -> windowCount > 0 && hasAssumedConfirmations(event)
+        assumesConfirmations = Suppliers.memoize(() -> hasAssumedConfirmations(event));
+        block = Suppliers.memoize(() -> windowCount > 0
                 ? Optional.ofNullable(statusLoader.loadReadings(
                         firstIndex, firstIndex + Verifier.PAGE_SIZE, new IntervalRange(0, windowCount)))
                 : Optional.empty());
@@ -42,13 +43,26 @@ final class ReportedCredit {
         });
     }
 
+    /** Returns whether a reading of the window, outside the {@code excluded} intervals, reports a curtailment. */
+    boolean hasCurtailedReading(int deviceIndex, List<IntervalRange> excluded) {
+        RangeSet<Integer> excludedOffsets = IntervalRange.toRangeSet(excluded);
+        return block.get()
+                .filter(readings -> IntStream.range(0, windowCount)
+                        .anyMatch(offset -> readings.getCurtailedSeconds(deviceIndex, offset) > 0
+                                && !excludedOffsets.contains(offset)))
+                .isPresent();
+    }
+
     /**
+     * Returns the intervals in which a device obeyed an event of format version 4 or earlier, although its log has no period for them.
+     * That version logged no confirmations.
+     *
      * @param shares the treated device's, by the log
      * @param unowned the intervals that belong to another region
      */
     List<IntervalRange> listIntervals(int deviceIndex, List<IntervalShare> shares, List<IntervalRange> unowned) {
         List<IntervalRange> intervals = new ArrayList<>();
-        ReadingBlock readings = block.get().orElse(null);
+        ReadingBlock readings = assumesConfirmations.get() ? block.get().orElse(null) : null;
         for (int offset = 0; readings != null && offset < windowCount; offset++) {
             var interval = new IntervalRange(offset, offset + 1);
             long appliedIndex = readings.getAppliedIndex(deviceIndex, offset);

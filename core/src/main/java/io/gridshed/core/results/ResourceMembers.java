@@ -41,7 +41,6 @@ public final class ResourceMembers implements ParticipantPages {
     private final VerificationParameters parameters;
     private final boolean isPremises;
     private final List<IntervalRange> creditedIntervals;
-    private final List<IntervalRange> pauses;
     private final RoaringBitmap treated;
     private final RoaringBitmap meters = new RoaringBitmap();
     private final Int2ObjectMap<String> homeIdsByMeter = new Int2ObjectOpenHashMap<>();
@@ -65,7 +64,6 @@ public final class ResourceMembers implements ParticipantPages {
         this.parameters = parameters;
         this.creditedIntervals = creditedIntervals;
         isPremises = parameters.resolveSource() == MeterSource.PREMISES;
-        pauses = EventWindow.listPauses(event, parameters);
         var roster = new EventRoster(event, Strata.fromDesign(event.design()), registry, parameters);
         treated = roster.getTreatedDevices();
         var devices = new RoaringBitmap();
@@ -210,8 +208,8 @@ public final class ResourceMembers implements ParticipantPages {
         return Participant.createMarketMeter(
                 meterIndex,
                 !isPremises && registry.getDeviceType(meterIndex) == DeviceType.BATTERY,
-                EventParticipants.mergeRanges(
-                        Iterables.concat(shares.excludedIntervals(), foreign, pauses, creditedIntervals)),
+                EventParticipants.mergeRanges(Iterables.concat(
+                        shares.excludedIntervals(), foreign, ownership.listPauses(timeline), creditedIntervals)),
                 intervalShares);
     }
 }

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -69,6 +70,37 @@ class OverrunPaymentTest {
         confirmAndAdvance(186);
 
         assertThat(computeShedWh("A", 600)).isEqualTo(180);
+    }
+
+    /** An amend adds a gap from second 120 to 480. The device sheds until second 360. */
+    @ParameterizedTest
+    @CsvSource({"61, 120", "280, 300", "500, 360"})
+    void paysAnOfflineDeviceForAGapUntilItConfirms(int confirmationSeconds, long expectedShedWh) {
+        startEvent(createSpec("A", 0, 600));
+        confirmAndAdvance(60);
+        region.deliverEvent(createSpecWithGap().setRevision(2));
+        for (int seconds = 61; seconds <= 600; seconds++) {
+            region.advanceTo(toMillis(seconds));
+            region.deliverEvent(createSpecWithGap().setRevision(2));
+            if (seconds >= confirmationSeconds) {
+                region.confirmStates(0);
+            }
+        }
+
+        assertThat(computeShedWh("A", 360)).isEqualTo(expectedShedWh);
+    }
+
+    @Test
+    void settlesNoRestoreWindowInAGapThatTheDeviceKnows() {
+        startEvent(createSpecWithGap().setRestoreWindowMillis(360_000));
+        confirmAndAdvance(60);
+        region.releaseDevices("A", 0);
+        for (int seconds = 120; seconds <= 600; seconds += 10) {
+            region.advanceTo(toMillis(seconds));
+            region.deliverEvent(createSpecWithGap().setRestoreWindowMillis(360_000));
+        }
+
+        assertThat(computeShedWh("A", 360)).isEqualTo(120);
     }
 
     @Test
@@ -153,6 +185,15 @@ class OverrunPaymentTest {
     private void confirmAndAdvance(int timeSeconds) {
         region.confirmStates(0);
         region.advanceTo(toMillis(timeSeconds));
+    }
+
+    private EventSpec.Builder createSpecWithGap() {
+        return createSpec("A", 0, 600)
+                .setTotalTargetWatts(1_000_000)
+                .setConfirmedMillis(region.nowMillis)
+                .addSteps(EventSteps.createStep(toMillis(0), toMillis(120), 1000))
+                .addSteps(EventSteps.createStep(toMillis(120), toMillis(480), 0))
+                .addSteps(EventSteps.createStep(toMillis(480), toMillis(600), 1000));
     }
 
     private static EventSpec.Builder createSpec(String eventId, int startSeconds, int endSeconds) {

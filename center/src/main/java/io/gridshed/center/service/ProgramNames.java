@@ -1,0 +1,42 @@
+package io.gridshed.center.service;
+
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.payments.ProgramRate;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.device.DeviceIdTable;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Maps a program's name in any letter case to the stored one, so that its devices, limits and rates meet. */
+public final class ProgramNames {
+    private ProgramNames() {}
+
+    /** Returns the name of the program or rate that {@code text} means, or else the name for a new one. */
+    public static String resolveName(CenterReplica replica, String text) {
+        String name = Checks.normalizeName(text);
+        Checks.checkInput(
+                DeviceIdTable.isValidId(name),
+                "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
+        Set<String> definedNames = new TreeSet<>();
+        replica.readCurrentState(state -> state.getPolicies().listPrograms())
+                .forEach(program -> definedNames.add(program.getName()));
+        List<String> matches = listMatches(definedNames, name);
+        if (matches.isEmpty()) {
+            Set<String> ratedNames = new TreeSet<>(Set.of(ProgramRate.DEFAULT_PROGRAM));
+            replica.readState(CenterState::getLedger).listRates().forEach(rate -> ratedNames.add(rate.getProgram()));
+            matches = listMatches(ratedNames, name);
+        }
+        Checks.checkInput(matches.size() <= 1, "program=%s can be any of %s".formatted(name, matches));
+        return matches.isEmpty() ? name : matches.getFirst();
+    }
+
+    /** Returns {@code name} if {@code storedNames} has it, and otherwise those that differ from it only in letter case. */
+    static List<String> listMatches(Collection<String> storedNames, String name) {
+        return storedNames.contains(name)
+                ? List.of(name)
+                : storedNames.stream().filter(name::equalsIgnoreCase).toList();
+    }
+}

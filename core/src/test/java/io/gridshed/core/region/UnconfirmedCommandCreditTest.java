@@ -1,0 +1,200 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.core.center.PaymentLedger;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.payments.EventEntitlements;
+import io.gridshed.core.payments.HomeMeasurements;
+import io.gridshed.core.payments.SeasonEntitlements;
+import io.gridshed.core.payments.proto.LedgerLine;
+import io.gridshed.core.payments.proto.Rate;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.EventParticipants;
+import io.gridshed.core.results.HomeParticipants;
+import io.gridshed.core.results.InMemoryResult;
+import io.gridshed.core.results.Manifest;
+import io.gridshed.core.results.ParticipantPages;
+import io.gridshed.core.results.RowCodec;
+import io.gridshed.core.selection.SurveyCells;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Devices 2 and 3 are in home h1, and devices 0 and 4 are the thermostats. An event from minute 30 to 40 selects devices 0 and 2 at
+ * minute 0. No device confirms a state.
+ */
+class UnconfirmedCommandCreditTest {
+    private static final int DEVICE_COUNT = 6;
+    private static final int EVENT_CENTS = 100;
+    private static final int SEASON_CENTS = 2500;
+
+    private final RegionFixture region = RegionFixture.createRegion(1, DEVICE_COUNT);
+    private int reportedCurtailedSeconds;
+    private int shedWhPerMinute;
+
+    @ParameterizedTest
+    @EnumSource
+    void paysNoCreditForADeviceThatWasNeverToPrecoolIfTheEventIsCancelled(MeterSource source) {
+        selectDevices(/* precoolMinutes= */ 20);
+        region.advanceTo(toMillis(15));
+        region.deliverEvent(createSpec(20).setRevision(2).setIsCancelled(true));
+
+        assertThat(computeCents("h0", source)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+        assertThat(computeCents("h1", source)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void paysNoCreditForASelectedDeviceThatIsOfflineThroughout(MeterSource source) {
+        runEventWithOfflineDevices(2, 3);
+
+        assertThat(computeCents("h0", source)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+        assertThat(computeCents("h1", source)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void paysTheCreditIfAnotherDeviceOfTheHomeIsOnline(MeterSource source) {
+        runEventWithOfflineDevices(2);
+
+        assertThat(computeCents("h1", source)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+    }
+
+    @Test
+    void paysNoCreditForAHomeThatOptsOutBeforeTheStart() {
+        selectDevices(/* precoolMinutes= */ 0);
+        region.advanceTo(toMillis(29));
+        region.reportOptOut(2, 1, /* isOptedOut= */ true);
+        region.reportOptOut(3, 1, /* isOptedOut= */ true);
+        region.advanceTo(toMillis(31));
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 3200", "0, 600"})
+    void paysAnOfflineDevicesEnergyAndItsCreditsIfItReportsTheCurtailment(int curtailedSeconds, long expectedCents) {
+        runEventWithOfflineDevices(2, 3);
+        shedWhPerMinute = 60;
+        reportedCurtailedSeconds = curtailedSeconds;
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(expectedCents);
+    }
+
+    private void runEventWithOfflineDevices(int... deviceIndexes) {
+        selectDevices(/* precoolMinutes= */ 0);
+        RoaringBitmap offline = RoaringBitmap.bitmapOf(deviceIndexes);
+        region.applyEntry(entry -> entry.getPresenceBuilder()
+                .setReportingDevices(Bitmaps.encodeBitmap(
+                        RoaringBitmap.andNot(RoaringBitmap.bitmapOfRange(0, DEVICE_COUNT), offline))));
+        IntStream.rangeClosed(1, 40).forEach(minute -> region.advanceTo(toMillis(minute)));
+    }
+
+    private void selectDevices(int precoolMinutes) {
+        region.deliverEvent(createSpec(precoolMinutes));
+        EventDesign.Builder design = EventDesign.newBuilder()
+                .setOrderKey(1)
+                .setSurveyMillis(region.nowMillis)
+                .addStratumBitPlanes(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOfRange(0, DEVICE_COUNT)));
+        design.addStrataBuilder().setDeviceType(DeviceType.THERMOSTAT.name()).setFirstCell(SurveyCells.FIRST_HOME_CELL);
+        region.applyRound(region.planRound("A", RoaringBitmap.bitmapOf(0, 2), new RoaringBitmap())
+                .setDesign(design)
+                .setNotBeforeMillis(toMillis(30)));
+    }
+
+    /** One Wh earns one cent. */
+    private long computeCents(String homeId, MeterSource source) {
+        region.advanceTo(toMillis(100));
+        List<Rate> rates = List.of(Rate.newBuilder()
+                .setProgram("standard")
+                .setMicroUsdPerKwh(10_000_000)
+                .setEventCents(EVENT_CENTS)
+                .setSeasonCents(SEASON_CENTS)
+                .setIsPremisesSource(source == MeterSource.PREMISES)
+                .build());
+        var measurements = new HomeMeasurements(rates, "default");
+        for (ResultRow row : computeRows(source)) {
+            if (source == MeterSource.DEVICES) {
+                measurements.addDeviceRow(row, "standard", /* isMeasured= */ true);
+            } else {
+                measurements.addPremisesRow(row, "standard", /* isMeasured= */ true);
+            }
+        }
+        var event = new EventEntitlements(measurements);
+        var season = new SeasonEntitlements();
+        season.addEvent(event, rates);
+        int bucket = PaymentLedger.computeBucket(homeId);
+        long cents = 0;
+        for (LedgerLine line : Iterables.concat(event.listLines(bucket), season.listLines(bucket))) {
+            cents += line.getEnergyCents() + line.getCreditCents();
+        }
+        return cents;
+    }
+
+    private List<ResultRow> computeRows(MeterSource source) {
+        RegionEvent event = region.getEvent("A");
+        VerificationParameters parameters = region.createParameters("A", BaselineMethod.CONTROL_GROUP, 60);
+        ParticipantPages pages = source == MeterSource.DEVICES
+                ? new EventParticipants(
+                        event, List.of(), region.state.getRegistry(), parameters, List.of(), this::loadStatuses)
+                : new HomeParticipants(
+                        event, List.of(), region.state.getRegistry(), parameters, List.of(), _ -> List.of());
+        var readings = new InMemoryReadings(
+                IntStream.range(0, DEVICE_COUNT).mapToObj(this::createReadings).toList());
+        return InMemoryResult.computeResult(parameters, pages.listParticipants(0, List.of()), readings).rows().stream()
+                .flatMap(row ->
+                        RowCodec.decodeRows(RowCodec.encodeFields(RowCodec.formatFields(row)), Manifest.FORMAT_VERSION)
+                                .stream())
+                .toList();
+    }
+
+    private DeviceReadings createReadings(int deviceIndex) {
+        var readings = new DeviceReadings.Builder();
+        for (int offset = -90; offset < 60; offset++) {
+            boolean isCurtailed = deviceIndex == 2 && offset >= 0 && offset < 10;
+            readings.acceptReading(offset, 60 - (isCurtailed ? shedWhPerMinute : 0), ReadingFlags.PRESENT);
+        }
+        return readings.buildReadings(deviceIndex);
+    }
+
+    private ReadingBlock loadStatuses(int firstIndex, int endIndex, IntervalRange intervals) {
+        var block = new ReadingBlock(
+                new ReadingQuery(0, firstIndex, endIndex, 0, intervals.countIntervals() * 60_000L), 60);
+        for (int column = 0; column < intervals.countIntervals(); column++) {
+            block.addReading(2, column, 0, reportedCurtailedSeconds, /* isImpossible= */ false);
+        }
+        return block;
+    }
+
+    private static EventSpec.Builder createSpec(int precoolMinutes) {
+        return RegionFixture.createSpec("A", 1)
+                .setStartMillis(toMillis(30))
+                .setEndMillis(toMillis(40))
+                .setRestoreWindowMillis(0)
+                .setPrecoolMillis(precoolMinutes * 60_000L);
+    }
+
+    private static long toMillis(int minute) {
+        return START_MILLIS + minute * 60_000L;
+    }
+}

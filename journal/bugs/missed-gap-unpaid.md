@@ -1,0 +1,13 @@
+# An offline device was not paid for a gap that it missed
+
+**Found by** reading the limits of [overruns](../overruns.md), and then reproduced on the state machine.
+
+**How it showed.** An amend added a gap while a device was offline. It shed 360 Wh and was paid 120. A version from within the gap paid that shed as an overrun, so the next occurrence took it back.
+
+**Cause.** A pause was excluded for all devices.
+
+**Fix.** The rule of overruns applies at each pause: an interval counts for a device if its replaced and unconfirmed period covers half of it. That ends where the device's own command would have begun its restore window, so a gap that it knew is never settled. Shares with other events are unchanged. Markets and premises results use the same code.
+
+**Cost.** As for an overrun, a device whose confirmation alone is lost is settled with its rebound in that time. A market hour has that shed without a commitment for it.
+
+**Tests.** `OverrunPaymentTest.paysAnOfflineDeviceForAGapUntilItConfirms` and `settlesNoRestoreWindowInAGapThatTheDeviceKnows`.
