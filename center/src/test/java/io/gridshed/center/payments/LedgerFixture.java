@@ -12,6 +12,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
@@ -85,6 +86,8 @@ final class LedgerFixture implements ResultSource {
     private final Map<String, List<ResultRow>> rowsByHash = new HashMap<>();
     private final CenterStateMachine stateMachine;
 
+    record RegionalRows(VerificationParameters parameters, List<ResultRow> rows) {}
+
     LedgerFixture() {
         this(RecordStorage.IN_MEMORY);
     }
@@ -142,6 +145,10 @@ final class LedgerFixture implements ResultSource {
     }
 
     void setAccount(String homeId, String accountId, int dayOffset) {
+        setAccountFrom(homeId, accountId, getDay(dayOffset).toEpochMilli());
+    }
+
+    void setAccountFrom(String homeId, String accountId, long startMillis) {
         replica.readState(CenterState::getMeters)
                 .applyBatch(
                         MeterBatch.newBuilder()
@@ -149,7 +156,7 @@ final class LedgerFixture implements ResultSource {
                                         .setMeterId(homeId)
                                         .setHomeId(homeId)
                                         .setAccountId(accountId)
-                                        .setStartMillis(getDay(dayOffset).toEpochMilli())
+                                        .setStartMillis(startMillis)
                                         .setEndMillis(Long.MAX_VALUE))
                                 .build(),
                         0);
@@ -225,6 +232,30 @@ final class LedgerFixture implements ResultSource {
     }
 
     private void publishVersion(String eventId, BaselineMethod method, MeterSource source, String... rows) {
+        var parameters = new VerificationParameters(
+                method,
+                windowStart,
+                windowStart.plus(windowLength),
+                300,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                45,
+                1,
+                VerificationParameters.METHOD_VERSION,
+                EventFacts.NONE,
+                source);
+        publishRows(
+                eventId,
+                Maps.transformValues(
+                        Stream.of(rows)
+                                .collect(groupingBy(
+                                        row -> row.startsWith("south") ? "south" : "north", TreeMap::new, toList())),
+                        regionRows ->
+                                new RegionalRows(parameters, Lists.transform(regionRows, LedgerFixture::parseRow))));
+    }
+
+    void publishRows(String eventId, Map<String, RegionalRows> rowsByRegion) {
         int version = versions.get(eventId).size() + 1;
         EventManifest manifest = LENIENT_MAPPER.convertValue(
                 Map.of(
@@ -239,40 +270,25 @@ final class LedgerFixture implements ResultSource {
                         "totals",
                         Map.of("treatedCount", 1, "flagCounts", Map.of())),
                 EventManifest.class);
-        var parameters = new VerificationParameters(
-                method,
-                windowStart,
-                windowStart.plus(windowLength),
-                300,
-                ZoneOffset.UTC,
-                List.of(),
-                List.of(),
-                45,
-                1,
-                VerificationParameters.METHOD_VERSION,
-                EventFacts.NONE,
-                source);
         List<PublishedManifest<RegionalManifest>> regions = new ArrayList<>();
-        Stream.of(rows)
-                .collect(groupingBy(row -> row.startsWith("south") ? "south" : "north", TreeMap::new, toList()))
-                .forEach((region, regionRows) -> {
-                    var signed = new SignedManifest("document " + rowsByHash.size(), "");
-                    rowsByHash.put(signed.computeHash(), Lists.transform(regionRows, LedgerFixture::parseRow));
-                    regions.add(new PublishedManifest<>(
-                            signed.computeHash(),
-                            LENIENT_MAPPER.convertValue(
-                                    Map.of(
-                                            "region",
-                                            region,
-                                            "version",
-                                            version,
-                                            "pageCount",
-                                            1,
-                                            "parameters",
-                                            parameters),
-                                    RegionalManifest.class),
-                            signed));
-                });
+        rowsByRegion.forEach((region, regional) -> {
+            var signed = new SignedManifest("document " + rowsByHash.size(), "");
+            rowsByHash.put(signed.computeHash(), regional.rows());
+            regions.add(new PublishedManifest<>(
+                    signed.computeHash(),
+                    LENIENT_MAPPER.convertValue(
+                            Map.of(
+                                    "region",
+                                    region,
+                                    "version",
+                                    version,
+                                    "pageCount",
+                                    1,
+                                    "parameters",
+                                    regional.parameters()),
+                            RegionalManifest.class),
+                    signed));
+        });
         var signed = new SignedManifest(eventId + " " + version, "");
         versions.put(
                 eventId, new ResultVersion(new PublishedManifest<>(signed.computeHash(), manifest, signed), regions));
