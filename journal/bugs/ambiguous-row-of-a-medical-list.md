@@ -33,4 +33,4 @@ One is a home that is not enrolled, outside the quotes, if the next column has t
 ## Tests
 
 `StrayQuotesTest` now pads each separator of each line independently, requires a line in each refusal, and has lists of homes that are not enrolled. Two of its four properties failed before the fix.
-`ProtectiveImportTest`: `protectsAnEnrolledHomeThatARowNamesWithoutItsQuotes` replaces two tests that expected a refusal, and `acceptsAnEndedRowWithAQuotedNameAndEmptyValues` is no longer expected to fail.
+`ProtectiveImportTest`: `protectsAnEnrolledHomeThatARowNamesWithoutItsQuotes` replaces two tests that expected a refusal, and `acceptsAnEndedRowWithAQuotedNameAndEmptyValues` is no longer expected to fail. The two remaining readings have tests that are.

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of devices and medical lists that depend on the registry's state, and could drop a protection. */
 class ProtectiveImportTest {
@@ -151,6 +152,24 @@ class ProtectiveImportTest {
                 "home_id,Name,Phone,until,Notes\nh1,\"DOE,JOHN\",,2020-06-30,\nh2,\"ROE,JANE\",555-0100,2091-06-30,\n";
 
         assertThat(importExemptions(services, list).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An ordinary row with an account has the same shape", withExceptions = AssertionError.class)
+    void protectsALaterEnrolledHomeThatStrayQuotesShiftOutOfItsColumn() throws IOException {
+        importExemptions(services, "Name,Phone,home_id,Account\nRoe,,1001,2001\n\"Doe,none\",1002,2002,\n");
+
+        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,1002");
+
+        assertThat(cluster.north.isExempt("d2")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An ordinary row with an end has the same shape", withExceptions = AssertionError.class)
+    void takesNoFutureDateThatStrayQuotesShiftForTheEnd() throws IOException {
+        importExemptions(services, "home_id,Name,Equipment,until,Review\nh1,\"Doe,Ventilator\",,2091-06-30,\n");
+
+        assertThat(cluster.north.state.streamRestrictions()).anyMatch(restriction -> restriction.getEndMillis() == 0);
     }
 
     @Test
