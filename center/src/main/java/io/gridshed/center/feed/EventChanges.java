@@ -115,7 +115,9 @@ final class EventChanges {
         if (keepsPrevious ? previous == null : share.getIsOutOfScope() || hasNoShed) {
             return Optional.empty();
         }
-        boolean isCancelDelivered = event.getIsCancelled() && !isPending;
+        // A region's report of an early finish can overtake its confirmation of the cancel.
+        boolean hasFinishedEarly = share.getIsFinished() && previous != null && nowMillis < previous.getEndMillis();
+        boolean isCancelDelivered = event.getIsCancelled() && (!isPending || hasFinishedEarly);
         boolean isCancelled =
                 share.getIsCancelledLocally() || (isCancelDelivered && event.getCancelMillis() < event.getEndMillis());
         RegionNotice.Builder notice = previous != null && (keepsPrevious || isCancelled)

@@ -138,6 +138,23 @@ class ChangeFeedTest {
     }
 
     @Test
+    void announcesACancelWhoseFinishIsReportedBeforeItsConfirmation() {
+        createEvent("E1", nowMillis + HOUR_MILLIS);
+        publisher.publishEventChanges();
+        submitRequest(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+        EventRecord.Builder event = getEvent("E1").toBuilder();
+        getEvent("E1")
+                .getSharesMap()
+                .forEach((region, share) -> event.putShares(
+                        region, share.toBuilder().setIsFinished(true).build()));
+
+        publishTwice(event.build(), nowMillis);
+
+        assertThat(summarizeChanges(readFeed())).containsExactly("EVENT_SCHEDULED 2501", "EVENT_CANCELLED 2501");
+    }
+
+    @Test
     void keepsTheEndOfARegionThatLacksAnEarlierOne() {
         createEvent("E1", nowMillis);
         publisher.publishEventChanges();
