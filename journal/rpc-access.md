@@ -28,3 +28,7 @@ kinds of credentials, and sends no request message: an accepted call then fails 
 
 - A node that no configuration lists can read a log's term and last index, because a new node does so before the others know it.
 - An empty replica accepts such a node as its leader, because it may have to catch up from the node that it replaces.
+
+Refusing that read was tried. Nine membership tests still passed, since a voter asks the voters that it knows about an unknown caller. But after a power loss, one voter's old disk may list none of the present ones.
+They need its answer to start, and the site then stayed down (`MissedMembershipTest.letsTheOthersRestartWithAnOldDiskThatListsNeitherOfThem`). To that voter, a removed node and a newer one look alike.
+The two numbers were left readable, and `RpcAccessTest.refusesALogsStatusToAnUnlistedNode` is expected to fail. Replacing the certificate authority ends a removed node's access.

@@ -46,6 +46,26 @@ class MissedMembershipTest {
         }
     }
 
+    @Test
+    void letsTheOthersRestartWithAnOldDiskThatListsNeitherOfThem() throws IOException {
+        try (var group = startGroup()) {
+            group.stopNodes(2);
+            group.saveDisk(2);
+            group.startNodes(2);
+            group.awaitReady(2);
+            replaceVoter(group, 0, 1, 2);
+            replaceVoter(group, 1, 3, 2);
+            group.appendValue(3, "exemption");
+            group.stopNodes(2, 3, 4);
+            group.rollBackDisk(2);
+
+            group.startNodes(2, 3, 4);
+
+            group.awaitReady(3, 4);
+            assertThat(group.readValues(3)).containsExactly("exemption");
+        }
+    }
+
     private TestGroup startGroup() throws IOException {
         TestGroup group = new TestGroup(directory, 3, Long.MAX_VALUE).issueCertificates(5);
         group.freezeConfiguration(2);
