@@ -15,12 +15,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,15 +74,8 @@ final class StatusCommand implements Callable<Integer> {
         try (var monitor = new ClusterMonitor(directory, config)) {
             List<NodeConfig> nodes = selection.selectNodes(config);
             List<String> nodeIds = nodes.stream().map(NodeConfig::id).toList();
-            if (waitSeconds > 0) {
-                Polling.waitUntil(
-                        Duration.ofSeconds(waitSeconds),
-                        () -> monitor.getNodes(nodeIds).values().stream()
-                                        .filter(NodeInfo::isReady)
-                                        .count()
-                                == nodeIds.size());
-            }
-            Map<String, NodeInfo> answers = monitor.getNodes(nodeIds);
+            Map<String, NodeInfo> answers =
+                    awaitReadyNodes(() -> monitor.getNodes(nodeIds), nodeIds.size(), Duration.ofSeconds(waitSeconds));
             nodeIds.stream()
                     .filter(nodeId -> !answers.containsKey(nodeId))
                     .forEach(nodeId ->
@@ -140,5 +135,17 @@ final class StatusCommand implements Callable<Integer> {
         String state = answer.isReady() ? READY : "not_ready";
         return new NodeStatus(
                 node.id(), node.site(), node.zone(), state, role, processId, node.getOperatorUri(), tolerance);
+    }
+
+    /** Returns the first answers in which {@code nodeCount} nodes are ready, or the last ones within {@code timeout}. */
+    static Map<String, NodeInfo> awaitReadyNodes(
+            Supplier<Map<String, NodeInfo>> getNodes, int nodeCount, Duration timeout) {
+        Map<String, NodeInfo> answers = new HashMap<>();
+        Polling.waitUntil(timeout, () -> {
+            answers.clear();
+            answers.putAll(getNodes.get());
+            return Maps.filterValues(answers, NodeInfo::isReady).size() == nodeCount;
+        });
+        return answers;
     }
 }
