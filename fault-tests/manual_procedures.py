@@ -95,10 +95,10 @@ class ProcedureTest:
         cluster.install_bundles("--node", cluster.connector_ids[0])
         cluster.start_site("west")
         cluster.start_node(cluster.connector_ids[0])
+        cluster.wait_for_region_state("west", "ready", TIMEOUT_S)
         cluster.run_cli(
             "program", "set", "default", "--usd-per-kwh", 1, "--usd-per-event", 2, "--rates-from", "2020-01-01T00:00Z"
         )
-        cluster.wait_for_region_state("west", "ready", TIMEOUT_S)
         self.connect_devices()
         self.publish_event("paid")
         cluster.run_cli("payment", "approve", self.start_run())
