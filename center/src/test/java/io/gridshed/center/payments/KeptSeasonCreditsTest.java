@@ -1,5 +1,6 @@
 package io.gridshed.center.payments;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,13 +44,14 @@ class KeptSeasonCreditsTest {
     }
 
     @Test
-    void keepsNoCreditOfASeasonThatBeganAmongTheLostEvents() throws IOException {
-        center.payments.putRate(
-                LedgerFixture.createCaller(),
-                new ProgramRate("default", LedgerFixture.getDay(3), null, null, null, "late", null));
-        reconcileRun(",b,default,2600\n");
+    void paysANewSeasonAfterALostEventOfTheOldOne() throws IOException {
+        assertThat(payEventAfterChangeOfSeason()).contains(",b,default,2600");
+    }
 
-        assertThat(payEvent("E2", 10)).contains(",b,default,2600");
+    @Test
+    @ExpectedToFail(value = "The export equals that of a lost event in the old season", withExceptions = AssertionError.class)
+    void paysANewSeasonOnceAfterALostEventOfIt() throws IOException {
+        assertThat(payEventAfterChangeOfSeason()).contains(",b,default,100");
     }
 
     @Test
@@ -63,6 +65,15 @@ class KeptSeasonCreditsTest {
 
         assertThatThrownBy(() -> keepOverpayments(reclaimed.run(), "")).hasMessageContaining("not a ready run");
         assertThat(payEvent("E2", 10)).contains(",b,default,2600");
+    }
+
+    /** The season changes on day 3, and the lost event of home b can precede or follow that. */
+    private List<String> payEventAfterChangeOfSeason() throws IOException {
+        center.payments.putRate(
+                LedgerFixture.createCaller(),
+                new ProgramRate("default", LedgerFixture.getDay(3), null, null, null, "late", null));
+        reconcileRun(",b,default,2600\n");
+        return payEvent("E2", 10);
     }
 
     private long startRunAfterRestore() {

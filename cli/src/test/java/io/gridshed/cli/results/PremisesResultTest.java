@@ -1,5 +1,7 @@
 package io.gridshed.cli.results;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.gridshed.core.verification.MeterSource;
 import static io.gridshed.cli.results.SimulatedRegion.CANDIDATES;
 import static io.gridshed.cli.results.SimulatedRegion.FIRST_HOME_SERIES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,6 +123,23 @@ class PremisesResultTest extends OneRegionFixture {
         north.advanceTime(ResultCluster.RESTATEMENT_INTERVAL);
 
         await().atMost(Duration.ofMinutes(1)).until(() -> getTotals("E1").shedWh() == 2500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An event has one source at a time", withExceptions = AssertionError.class)
+    void restatesTheDeviceRowsOfAnEventThatIsSettledOnPremisesMeters() {
+        finishEvent();
+        addHomeReadings();
+        runCommand("request", "E1");
+        runCommand("request", "E1", "--source", "premises");
+        north.addReadings(List.of(new Reading(TREATED_DEVICES.getFirst(), 0, 0, Kind.CORRECTION)));
+        runCommand("request", "E1");
+
+        assertThat(cluster.client.listVersions("E1").stream()
+                        .map(version -> version.regions().getFirst().manifest())
+                        .filter(manifest -> manifest.parameters().resolveSource() == MeterSource.DEVICES)
+                        .map(manifest -> manifest.totals().shedWh()))
+                .endsWith(1300L);
     }
 
     @Test

@@ -22,14 +22,14 @@ final class ReportedCredit {
     private final RegionEvent event;
     private final int windowCount;
     private final Supplier<Optional<ReadingBlock>> block;
-    private final Supplier<Boolean> assumesConfirmations;
+    private final ReadingLoader statusLoader;
 
     /** @param statusLoader returns blocks with applied indexes */
     ReportedCredit(RegionEvent event, int windowCount, int firstIndex, ReadingLoader statusLoader) {
         this.event = event;
         this.windowCount = windowCount;
-        assumesConfirmations = Suppliers.memoize(() -> hasAssumedConfirmations(event));
-        block = Suppliers.memoize(() -> windowCount > 0
+        this.statusLoader = statusLoader;
+        block = Suppliers.memoize(() -> windowCount > 0 && hasAssumedConfirmations(event)
                 ? Optional.ofNullable(statusLoader.loadReadings(
                         firstIndex, firstIndex + Verifier.PAGE_SIZE, new IntervalRange(0, windowCount)))
                 : Optional.empty());
@@ -46,7 +46,11 @@ final class ReportedCredit {
     /** Returns whether a reading of the window, outside the {@code excluded} intervals, reports a curtailment. */
     boolean hasCurtailedReading(int deviceIndex, List<IntervalRange> excluded) {
         RangeSet<Integer> excludedOffsets = IntervalRange.toRangeSet(excluded);
-        return block.get()
+        // A page of a long event's statuses is large, and few of its devices are asked for.
+        return Optional.ofNullable(
+                        windowCount == 0
+                                ? null
+                                : statusLoader.loadReadings(deviceIndex, deviceIndex + 1, new IntervalRange(0, windowCount)))
                 .filter(readings -> IntStream.range(0, windowCount)
                         .anyMatch(offset -> readings.getCurtailedSeconds(deviceIndex, offset) > 0
                                 && !excludedOffsets.contains(offset)))
@@ -62,7 +66,7 @@ final class ReportedCredit {
      */
     List<IntervalRange> listIntervals(int deviceIndex, List<IntervalShare> shares, List<IntervalRange> unowned) {
         List<IntervalRange> intervals = new ArrayList<>();
-        ReadingBlock readings = assumesConfirmations.get() ? block.get().orElse(null) : null;
+        ReadingBlock readings = block.get().orElse(null);
         for (int offset = 0; readings != null && offset < windowCount; offset++) {
             var interval = new IntervalRange(offset, offset + 1);
             long appliedIndex = readings.getAppliedIndex(deviceIndex, offset);
