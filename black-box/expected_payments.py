@@ -49,6 +49,8 @@ class RowPart:
     is_measured: bool
     is_shared: bool
     earns_credits: bool
+    # shed_wh, scaled from the row's measured intervals to all that it owns.
+    scaled_shed_wh: int
 
 
 def sum_device_shed(parts: list[RowPart]) -> dict[str, int]:
@@ -66,7 +68,10 @@ def compute_premises_shed(parts: list[RowPart]) -> dict[str, int]:
     if any(meter.is_shared for meter in meters) or (not meters and any(part.has_joined for part in parts)):
         return device_wh
     treated = [part for part in parts if part.is_treated]
-    weights = {program: max(0, device_wh[program]) for program in sorted({part.program for part in treated})}
+    weights = {
+        program: max(0, sum(part.scaled_shed_wh for part in parts if part.program == program and not part.is_premises))
+        for program in sorted({part.program for part in treated})
+    }
     measured_programs = {part.program for part in treated if part.is_measured and not part.is_premises}
     if not any(weights.values()) or measured_programs != set(weights):
         weights = dict.fromkeys(weights, 1)

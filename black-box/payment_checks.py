@@ -33,12 +33,14 @@ def divide_row(evidence: Json, row: Json) -> list[RowPart]:
     times = range(*get_window(evidence["manifest"]["parameters"]), READING_INTERVAL_S)
     owned_count = sum(not is_excluded(participant, offset) for offset in range(len(times)))
     has_reading = "insufficient_history" not in row["flags"] and row["missing_interval_count"] < owned_count
+    measured_count = owned_count - row["missing_interval_count"]
     own = participant | {"shed_wh": row["shed_wh"] - sum(other["shed_wh"] for other in others)}
     return [
         RowPart(
             home_id=payee.get("home_id") or "device:" + participant["device_id"],
             program=payee.get("program") or "default",
             shed_wh=payee["shed_wh"],
+            scaled_shed_wh=payee["shed_wh"] * owned_count // measured_count if has_reading else payee["shed_wh"],
             is_treated=payee["treated"],
             is_premises=evidence["name"] == "premises_evidence",
             is_own=payee is own,

@@ -8,6 +8,9 @@ restricted candidates in the design. Independent tests of payments found eleven 
 **Invariant.** A home and program earn an event's credit exactly if one of their devices was curtailed, or could have been, while it had them. Each Wh belongs to the home and program under which the device was last
 curtailed. No entry after the event changes either. `RosterModelTest` compares 300 seeded histories with a model that knows each minute's home and true shed. It has one region, and no occupants.
 
+`PaymentModelTest` has two regions, moves, occupants, and the center's real runs and exports. It restates each history four times in 400 days, and compares a random resource's export with the rows of a view under the market's method.
+It has one event per history, and only device meters. 300 histories passed. The one earlier failure, seed 37, was the test's: the region had rejected a scripted round, and the test now asserts that none is.
+
 ## Design
 
 Three append-only records on disk, which only `EventRoster` joins:

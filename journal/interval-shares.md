@@ -54,6 +54,11 @@ We had assumed that a displacement leaves them 6% low. These biases are of `aver
 The last truth counts the first event's suppressed rebound as shed, which no baseline from earlier days contains. An adjustment would make a result differ from its tariff's formula and from the market export, so there is none.
 These totals have no interval, and say so. A first attempt used the appliances' generated history, whose own error of about 30% hid the effect.
 
+## Events on different sources
+
+If two events share a home, and one is settled on its devices and the other on its revenue meter, the second figure has the noise of the home's other loads. The sum of the two cannot equal a total from either source unless the second event
+is defined as the remainder. Its result would then change with each restatement of the other event, and could not be audited from its own readings. With 9,000 devices and 12 seeds, the bias was within 0.3% on devices, and +0.4% to -1.9% on premises meters, within its sampling error.
+
 ## Small fleets
 
 We had suspected the controller, which steers by the controls. That was wrong: it removes controls at random, so their mean is a martingale.

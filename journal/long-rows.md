@@ -27,6 +27,11 @@ positions of a row have one share and period. For a baseline day or a control it
 within the row. Strata by grid would remove that for controls, and are not built. We did not measure this error, or the cost of the additional hour, which is
 11 more intervals beside the 38 of a 10-minute event.
 
+## Why no rule finds the window's part
+
+An hourly row of 3,000 Wh against a baseline of 3,600 is a shed of 600 Wh within a 16-minute window, or a shed of 960 and a rebound of 360 after it. The readings and the log are equal, so no function of them is right for both.
+The even split, which was built, is wrong for both. Only finer readings decide, and they replace the row once they cover it.
+
 ## What failed
 
 - Two rows of one file that crossed at a partition boundary were both reported as conflicts, because the check after the import took the first for a new row.

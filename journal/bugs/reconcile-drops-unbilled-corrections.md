@@ -14,7 +14,7 @@ In the second, no present rate named the former season, so its reversal counted 
 **Fix.** A payee without a row in a lost export has no overpayment. A line that adjusts a season's earlier booking is never unbilled; for an event, its start still decides. `--billed-to` is the latest `--to` of any lost run.
 
 **What remains.** A billed $8 and a correction of -$3 are either a lost event of $8 and an unbilled correction, or one of $11 and a billed correction. The files and the ledger are the same, and -$3 or $0 is due, so no rule is right for both.
-An export also omits a payee whose lines sum to 0. The command therefore computes the payment's bounds over all subsets of the adjustments, and lists each payee whose bounds differ. It does not list a first booking whose result came after the lost runs.
+An export also omits a payee whose lines sum to 0. The command therefore computes the payment's bounds over all subsets of the adjustments, and lists each payee whose bounds differ. First bookings [came later](reconcile-omits-corrected-first-booking.md).
 
 **Cost.** The list also has payees whose amount is right, such as all with an upward correction that a lost run billed.
 

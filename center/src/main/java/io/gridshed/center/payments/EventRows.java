@@ -108,7 +108,11 @@ final class EventRows {
                                 || row.countExpectedIntervals(parameters) == 0
                                 || row.shedWh() != 0;
                         if (source == MeterSource.DEVICES) {
-                            homes.addDeviceRow(row, getProgram(row.participant()), isMeasured);
+                            homes.addDeviceRow(
+                                    row,
+                                    getProgram(row.participant()),
+                                    isMeasured,
+                                    row.countMeasuredIntervals(parameters));
                         } else {
                             homes.addPremisesRow(row, getProgram(row.participant()), isMeasured);
                         }

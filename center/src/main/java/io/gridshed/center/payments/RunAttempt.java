@@ -176,6 +176,11 @@ final class RunAttempt {
                 .forEach((program, homeCount) -> item.addOmissions(
                         "event_id=%s pays no energy to home_count=%d treated homes of program=%s, which lack readings or a baseline"
                                 .formatted(event.eventId, homeCount, program)));
+        if (computed.getEstimatedHomeCount() > 0) {
+            item.addOmissions(
+                    "event_id=%s divides the premises energy of home_count=%d homes among their programs by incomplete device readings. Once those have arrived, request its result with --source devices, and then with --source premises"
+                            .formatted(event.eventId, computed.getEstimatedHomeCount()));
+        }
         item.addAllPools(computed.getPools());
         return computed;
     }

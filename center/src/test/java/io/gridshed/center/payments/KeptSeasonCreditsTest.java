@@ -1,6 +1,5 @@
 package io.gridshed.center.payments;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event pays $1 and the season $25. The backup has one event with home a, and the lost runs end on day 5. */
 class KeptSeasonCreditsTest {
@@ -49,7 +49,9 @@ class KeptSeasonCreditsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The export equals that of a lost event in the old season", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "The export equals that of a lost event in the old season",
+            withExceptions = AssertionError.class)
     void paysANewSeasonOnceAfterALostEventOfIt() throws IOException {
         assertThat(payEventAfterChangeOfSeason()).contains(",b,default,100");
     }

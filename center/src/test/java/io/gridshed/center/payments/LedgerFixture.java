@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -179,7 +180,7 @@ final class LedgerFixture implements ResultSource {
                 .build()));
     }
 
-    /** Each row is "DEVICE HOME WH", where WH can be "control" or "missing". A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
+    /** Each row is "DEVICE HOME WH", where WH can be "control" or "missing". A fourth field is the number of the 12 intervals that are missing. A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
     void publishResult(String eventId, BaselineMethod method, String... rows) {
         publishVersion(eventId, method, MeterSource.DEVICES, rows);
     }
@@ -313,7 +314,7 @@ final class LedgerFixture implements ResultSource {
                         "shedWh",
                         isTreated && !isMissing ? fields.get(2) : "0",
                         "missingIntervalCount",
-                        isMissing ? 12 : 0,
+                        isMissing ? "12" : Iterables.get(fields, 3, "0"),
                         "flags",
                         List.of()),
                 ResultRow.class);

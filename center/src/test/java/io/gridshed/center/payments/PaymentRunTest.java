@@ -156,6 +156,24 @@ class PaymentRunTest {
     }
 
     @Test
+    void dividesAHomesPremisesEnergyWithoutCountingMissingDeviceReadingsAsZero() throws IOException {
+        for (String program : List.of("first", "second")) {
+            setPremisesRate(program);
+            center.enrollDevice(program, program);
+        }
+        center.createEvent("E1", 1);
+        center.publishResult("E1", "first a 100 10", "second a 600");
+        center.publishPremisesResult("E1", "first a 1200");
+
+        PaymentRun run = center.completeAndApproveRun(END_DAY);
+
+        assertThat(center.payments.getEarnings("a", null).lines())
+                .extracting(HomeEarnings.Earning::measuredWh)
+                .containsExactly(600L, 600L);
+        assertThat(run.omissions()).singleElement().asString().contains("divides the premises energy of home_count=1");
+    }
+
+    @Test
     void paysAnEventThatHasOnlyAPremisesResultFromTheProgramsSource() throws IOException {
         center.setRate("default", 0, "1", "1", "0");
         center.createEvent("E1", 1);

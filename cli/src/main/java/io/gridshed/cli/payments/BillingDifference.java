@@ -59,9 +59,16 @@ final class BillingDifference {
             return unbilledCents + coveredCents - billedCents + (keepsOverpayments ? computeOverpaymentCents() : 0);
         }
 
-        /** Returns the bounds of the payment that keeps overpayments, over all subsets of the adjustments that the lost runs can have billed. */
+        /** Returns the bounds of the payment that keeps overpayments, over all that the lost runs can have billed of the run's lines. */
         Range<Long> computePaymentRange() {
             long positiveAdjustmentCents = coveredCents - firstBookingCents - negativeAdjustmentCents;
+            if (hasBilledRow && firstBookingCents > 0 && billedCents != coveredCents) {
+                // The lost runs can have billed a first booking at an earlier amount, or not at all.
+                return Range.closed(
+                        unbilledCents + coveredCents - billedCents,
+                        unbilledCents
+                                + Math.max(positiveAdjustmentCents + firstBookingCents, coveredCents - billedCents));
+            }
             return Range.closed(
                     unbilledCents + Math.max(negativeAdjustmentCents, coveredCents - billedCents),
                     unbilledCents + Math.max(positiveAdjustmentCents, coveredCents - billedCents));

@@ -107,6 +107,17 @@ class BillingDifferenceTest {
         assertThat(reclaimed.toString(UTF_8).lines().skip(1)).isEmpty();
     }
 
+    /** A lost run billed 800 for a lost event and 800 for one that the ledger never booked, and that was corrected later. */
+    @Test
+    void listsAPayeeWhoseFirstBookingMayHaveBeenBilledAtAnotherAmount() throws IOException {
+        readExport("R2-1,2,A1,raised,summer,1600\nR2-2,2,A2,explained,summer,1100\n");
+        readRunLines("A1,raised,summer,1100,before-restore,,0,1100\nA2,explained,summer,1100,before-restore,,0,1100\n");
+
+        assertThat(difference.describeAmbiguousPayees())
+                .containsExactly(
+                        "account_id=A1 home_id=raised program=summer amount_cents=0 min_cents=-500 max_cents=1100");
+    }
+
     @Test
     void listsEachPayeeWhoseAmountDependsOnWhetherACorrectionWasBilled() throws IOException {
         readExport("""
@@ -129,7 +140,8 @@ class BillingDifferenceTest {
                 .containsExactly(
                         "account_id=A1 home_id=lowered program=summer amount_cents=700 min_cents=400 max_cents=700",
                         "account_id=A5 home_id=lowered-without-row program=summer amount_cents=-300 min_cents=-300 max_cents=0",
-                        "account_id=A2 home_id=raised program=summer amount_cents=0 min_cents=0 max_cents=300");
+                        "account_id=A2 home_id=raised program=summer amount_cents=0 min_cents=0 max_cents=300",
+                        "account_id=A3 home_id=uncorrected program=summer amount_cents=0 min_cents=-300 max_cents=500");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.gridshed.cli.results;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.gridshed.core.verification.MeterSource;
 import static io.gridshed.cli.results.SimulatedRegion.CANDIDATES;
 import static io.gridshed.cli.results.SimulatedRegion.FIRST_HOME_SERIES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.selection.SurveyCells;
+import io.gridshed.core.verification.MeterSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event of one hour on the homes 339 to 343. The treated home 341 has devices in two pages. */
 class PremisesResultTest extends OneRegionFixture {

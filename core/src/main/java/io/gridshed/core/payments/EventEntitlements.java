@@ -32,6 +32,7 @@ public final class EventEntitlements implements Entitlements {
     private final Map<String, Division> divisionsByProgram = new TreeMap<>();
     private final List<ProgramPool> pools = new ArrayList<>();
     private final Map<String, Integer> unmeasuredCounts = new TreeMap<>();
+    private long estimatedHomeCount;
 
     /** The homes of one program, in order of bucket and identifier. */
     private static final class Division {
@@ -45,7 +46,13 @@ public final class EventEntitlements implements Entitlements {
     public EventEntitlements(HomeMeasurements measurements) {
         this.measurements = measurements;
         for (int bucket : measurements.getBuckets()) {
-            for (HomeLine measured : measurements.listHomes(bucket)) {
+            List<HomeLine> homes = measurements.listHomes(bucket);
+            estimatedHomeCount += homes.stream()
+                    .filter(HomeLine::isEstimated)
+                    .map(home -> home.line().getHomeId())
+                    .distinct()
+                    .count();
+            for (HomeLine measured : homes) {
                 LedgerLine home = measured.line();
                 if (measured.isUnmeasured()
                         && measurements.getRate(home.getProgram()).getMicroUsdPerKwh() > 0) {
@@ -68,6 +75,11 @@ public final class EventEntitlements implements Entitlements {
     /** Returns, by program, the number of treated homes that get no energy payment because no reading measures them. */
     public Map<String, Integer> getUnmeasuredCounts() {
         return unmeasuredCounts;
+    }
+
+    /** Returns the number of homes whose programs share a premises figure by device rows that lack readings. */
+    public long getEstimatedHomeCount() {
+        return estimatedHomeCount;
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
@@ -38,8 +39,11 @@ public final class HomeMeasurements {
     private final SortedSet<String> unratedPrograms = new TreeSet<>();
     private final Map<Integer, ByteArrayOutputStream> rowsByBucket = new HashMap<>();
 
-    /** @param isUnmeasured whether the home was treated, and the program's source has no reading for that */
-    record HomeLine(LedgerLine line, boolean isUnmeasured) {}
+    /**
+     * @param isUnmeasured whether the home was treated, and the program's source has no reading for that
+     * @param isEstimated whether programs share the home's premises figure by device rows that lack readings
+     */
+    record HomeLine(LedgerLine line, boolean isUnmeasured, boolean isEstimated) {}
 
     public HomeMeasurements(List<Rate> rates, String defaultProgram) {
         this.defaultProgram = defaultProgram;
@@ -60,18 +64,33 @@ public final class HomeMeasurements {
 
     /** @param isMeasured whether {@code row} has an interval with a reading and a baseline */
     public void addDeviceRow(ResultRow row, String program, boolean isMeasured) {
+        addDeviceRow(row, program, isMeasured, /* measuredCount= */ 0);
+    }
+
+    /** @param measuredCount the number of such intervals, or 0 to leave the row's weight among the home's programs unscaled */
+    public void addDeviceRow(ResultRow row, String program, boolean isMeasured, int measuredCount) {
         Participant device = row.participant();
-        MeasuredRow common = MeasuredRow.newBuilder().setIsMeasured(isMeasured).build();
+        MeasuredRow common = MeasuredRow.newBuilder()
+                .setIsMeasured(isMeasured)
+                .setHasMissingReadings(device.treated() && (!isMeasured || row.missingIntervalCount() > 0))
+                .build();
+        LongUnaryOperator scaleShed = shedWh -> measuredCount == 0
+                ? shedWh
+                : Math.floorDiv(shedWh * (measuredCount + row.missingIntervalCount()), measuredCount);
         addParticipant(
                 device,
                 program,
-                common.toBuilder().setShedWh(row.computeOwnShedWh()).setHasTreatedDeviceRow(device.treated()));
+                common.toBuilder()
+                        .setShedWh(row.computeOwnShedWh())
+                        .setScaledShedWh(scaleShed.applyAsLong(row.computeOwnShedWh()))
+                        .setHasTreatedDeviceRow(device.treated()));
         for (OtherHome other : device.resolveOtherHomes()) {
             addOtherHome(
                     device,
                     other,
                     common.toBuilder()
                             .setShedWh(other.shedWh())
+                            .setScaledShedWh(scaleShed.applyAsLong(other.shedWh()))
                             .setHasTreatedDeviceRow(other.treated())
                             .setHasJoined(other.treated() && !other.homeId().equals(device.homeId())));
         }
@@ -199,31 +218,36 @@ public final class HomeMeasurements {
         // A premises row of manifest format 3 can name an untreated program of its home, so other rows take
         // precedence.
         boolean hasTreatedDeviceRow = rows.stream().anyMatch(MeasuredRow::getHasTreatedDeviceRow);
-        Map<String, Long> premisesWhByProgram = dividePremisesShed(
-                remainingWh,
-                sumsByProgram.values().stream()
-                        .filter(sum -> getRate(sum.getProgram()).getIsPremisesSource()
-                                && (hasTreatedDeviceRow ? sum.getHasTreatedDeviceRow() : sum.getIsTreated()))
-                        .toList());
+        List<MeasuredRow> sharingSums = sumsByProgram.values().stream()
+                .filter(sum -> getRate(sum.getProgram()).getIsPremisesSource()
+                        && (hasTreatedDeviceRow ? sum.getHasTreatedDeviceRow() : sum.getIsTreated()))
+                .toList();
+        Map<String, Long> premisesWhByProgram = dividePremisesShed(remainingWh, sharingSums);
+        boolean isEstimated = remainingWh != 0
+                && sharingSums.size() > 1
+                && sharingSums.stream().anyMatch(MeasuredRow::getHasMissingReadings);
         return sumsByProgram.values().stream()
                 .map(sum -> !usesDeviceRows && getRate(sum.getProgram()).getIsPremisesSource()
                         ? createLine(
-                                sum, premisesWhByProgram.getOrDefault(sum.getProgram(), 0L), premises.getIsMeasured())
-                        : createLine(sum, sum.getShedWh(), sum.getIsMeasured()))
+                                sum,
+                                premisesWhByProgram.getOrDefault(sum.getProgram(), 0L),
+                                premises.getIsMeasured(),
+                                isEstimated)
+                        : createLine(sum, sum.getShedWh(), sum.getIsMeasured(), /* isEstimated= */ false))
                 .toList();
     }
 
-    /** Divides {@code shedWh} by the programs' positive device shed, or equally if one is unmeasured or none has any. */
+    /** Divides {@code shedWh} by the programs' positive scaled device shed, or equally if one is unmeasured or none has any. */
     private static Map<String, Long> dividePremisesShed(long shedWh, List<MeasuredRow> programSums) {
         if (programSums.isEmpty()) {
             return Map.of();
         }
         boolean usesDeviceShed = programSums.stream().allMatch(MeasuredRow::getIsMeasured)
-                && programSums.stream().anyMatch(sum -> sum.getShedWh() > 0);
+                && programSums.stream().anyMatch(sum -> sum.getScaledShedWh() > 0);
         long[] sharesWh = Apportionment.divideTotal(
                 Math.abs(shedWh),
                 programSums.stream()
-                        .mapToLong(sum -> usesDeviceShed ? Math.max(0, sum.getShedWh()) : 1)
+                        .mapToLong(sum -> usesDeviceShed ? Math.max(0, sum.getScaledShedWh()) : 1)
                         .toArray());
         Map<String, Long> shedByProgram = new HashMap<>();
         for (int index = 0; index < sharesWh.length; index++) {
@@ -243,7 +267,7 @@ public final class HomeMeasurements {
                 : differenceWh;
     }
 
-    private static HomeLine createLine(MeasuredRow sum, long measuredWh, boolean isMeasured) {
+    private static HomeLine createLine(MeasuredRow sum, long measuredWh, boolean isMeasured, boolean isEstimated) {
         return new HomeLine(
                 LedgerLine.newBuilder()
                         .setHomeId(sum.getHomeId())
@@ -255,7 +279,8 @@ public final class HomeMeasurements {
                         .setMeasuredWh(measuredWh + sum.getLostShedWh())
                         .setIsIneligible(!sum.getEarnsCredits())
                         .build(),
-                sum.getIsTreated() && !isMeasured && sum.getLostShedWh() == 0);
+                sum.getIsTreated() && !isMeasured && sum.getLostShedWh() == 0,
+                isEstimated);
     }
 
     private void addParticipant(Participant participant, String program, MeasuredRow.Builder row) {
@@ -296,6 +321,7 @@ public final class HomeMeasurements {
         return first.toBuilder()
                 .mergeFrom(second)
                 .setShedWh(first.getShedWh() + second.getShedWh())
+                .setScaledShedWh(first.getScaledShedWh() + second.getScaledShedWh())
                 .setLostShedWh(first.getLostShedWh() + second.getLostShedWh())
                 .build();
     }

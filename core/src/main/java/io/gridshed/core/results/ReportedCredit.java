@@ -50,7 +50,8 @@ final class ReportedCredit {
         return Optional.ofNullable(
                         windowCount == 0
                                 ? null
-                                : statusLoader.loadReadings(deviceIndex, deviceIndex + 1, new IntervalRange(0, windowCount)))
+                                : statusLoader.loadReadings(
+                                        deviceIndex, deviceIndex + 1, new IntervalRange(0, windowCount)))
                 .filter(readings -> IntStream.range(0, windowCount)
                         .anyMatch(offset -> readings.getCurtailedSeconds(deviceIndex, offset) > 0
                                 && !excludedOffsets.contains(offset)))
