@@ -98,7 +98,7 @@ final class DeviceTimeline {
      *
      * <p>Of the events with a period in the interval, only those in the highest {@link Phase} count, so no unsettled ramp takes
      * a payment from a window. Where periods overlap, the older applies: the device is not known to have the newer command.
-     * Outside their windows, an overrun is settled: by an event that has curtailed the device and still lasts, or else by its own.
+     * Outside their windows, an overrun or a missed pause is settled: by an event that has curtailed the device and still lasts, or else by its own.
      */
     Weights computeWeights(long fromMillis, long toMillis) {
         List<Period> overlapping = periods.stream()
@@ -112,7 +112,9 @@ final class DeviceTimeline {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         List<Period> overruns = overlapping.stream()
-                .filter(period -> period.overrunEndMillis >= toMillis && period.extent.hasEndedBy(fromMillis))
+                .filter(period -> period.extent.hasEndedBy(fromMillis)
+                        ? period.overrunEndMillis >= toMillis
+                        : period.missedPause != null && period.missedPause.contains(fromMillis))
                 .toList();
         if (highestPhase == Phase.WINDOW || overruns.isEmpty()) {
             return new Weights(

@@ -250,6 +250,7 @@ final class IntervalOwnership {
         for (Period period : timeline.getPeriods()) {
             addInterval.accept(period.startMillis());
             addInterval.accept(period.endMillis());
+            Optional.ofNullable(period.missedPause()).ifPresent(missed -> addInterval.accept(missed.upperEndpoint()));
         }
         timeline.getSelections().forEach(extent -> extent.forEachBoundary(addInterval));
         return boundaries;

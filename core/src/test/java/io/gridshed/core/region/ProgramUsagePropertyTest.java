@@ -226,7 +226,7 @@ class ProgramUsagePropertyTest {
             }
         }
 
-        /** The windows' shares of an interval sum to one, and each interval in which an event curtailed a device within its window has some. */
+        /** The settled shares of an interval sum to one, and each interval in which an event curtailed a device within its window has some. */
         void checkCredits() {
             Map<String, Double> shareSums = new HashMap<>();
             regions.forEach(region -> specs.keySet().forEach(eventId -> addCredits(region, eventId, shareSums)));
@@ -254,7 +254,8 @@ class ProgramUsagePropertyTest {
             EventWindow window = EventWindow.computeWindow(region.getEvent(eventId), region.intervalSeconds);
             for (Participant participant :
                     region.listParticipants(eventId, BaselineMethod.CONTROL_GROUP, region.intervalSeconds)) {
-                IntStream.range(0, (int) ((window.endMillis() - window.startMillis()) / INTERVAL_MILLIS))
+                IntStream.range(0, participant.findSettledEnd((int)
+                                ((window.endMillis() - window.startMillis()) / INTERVAL_MILLIS)))
                         .filter(offset -> participant.excludedIntervals().stream()
                                 .allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
                         .forEach(offset -> shareSums.merge(
