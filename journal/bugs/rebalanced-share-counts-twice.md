@@ -11,4 +11,4 @@ If the region that loses a share has cancelled the event, the increases are disc
 
 **Cost.** Only with a threshold: a moved share counts in both regions for 12 minutes and the restore window, and above the threshold a move takes one more delivery.
 
-**Tests.** `ApprovalThresholdPropertyTest.curtailsAtMostTheThresholdWhileSharesAreRebalanced`, of which 1,500 seeds pass, and `redistributesNoShareThatARegionCancelledBeforeItsDecrease`.
+**Tests.** `ApprovalThresholdPropertyTest.curtailsAtMostTheThresholdWhileSharesAreRebalanced`, of which 1,500 seeds pass, and `redistributesNoShareThatARegionCancelledBeforeItsDecrease`. `AmendGuardTest` covers the proposer.

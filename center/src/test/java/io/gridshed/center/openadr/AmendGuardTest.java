@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.center.reconciliation.Reconciler;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.FileUpload;
 import io.gridshed.client.csv.ColumnMapping;
@@ -186,6 +188,28 @@ class AmendGuardTest {
         amendEvent(fields);
         assertThat(getStatus().event().sharesMw()).isEqualTo(preview.event().sharesMw());
         assertThat(getStatus().shortfallMw()).isEqualTo(preview.shortfallMw());
+    }
+
+    @Test
+    void raisesARebalancedShareAtTheThresholdInALaterRevisionThanTheDecrease(@TempDir Path directory)
+            throws IOException {
+        center.close();
+        center = new TestCenter(directory, "client_name: gridshed", 2, "threshold_mw: 1");
+        createEvent("target_mw: 1, end: @60");
+        center.secondRegion.capacityWatts = 250_000;
+
+        try (var _ = Reconciler.startReconciler(
+                center.context,
+                center.context.createTaskRunner(),
+                center.replica,
+                new RegionLinks(center.context, Duration.ofSeconds(60)),
+                Duration.ofMillis(50))) {
+            EventSpec raised = center.awaitEvent(EVENT_ID, spec -> spec.getTargetWatts() > 500_000);
+
+            EventSpec lowered = center.secondRegion.events.get(EVENT_ID);
+            assertThat(lowered.getTargetWatts() + raised.getTargetWatts()).isEqualTo(1_000_000);
+            assertThat(raised.getRevision()).isGreaterThan(lowered.getRevision());
+        }
     }
 
     /** The whole share returns evenly over the restore window. */
