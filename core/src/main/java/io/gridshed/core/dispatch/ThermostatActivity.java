@@ -1,21 +1,26 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.collect.EvictingQueue;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.ThermostatCounts;
 import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
+import java.util.Queue;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
- * Detects that many control thermostats never report running while the others mostly run. If their meters are dead,
+ * Detects that many control thermostats have not reported running for a long time while the others mostly run. If their meters are dead,
  * the selected ones shed more than is measured. Each node observes its own partition, and does so anew after a restart.
  */
 final class ThermostatActivity {
     /** A thermostat that mostly runs has started at least once in this many preview intervals. */
     private static final double OBSERVATION_HOURS = 0.5;
+
+    /** A start is forgotten after this many parts of the observation, because a meter can fail later. */
+    private static final int OBSERVATION_PART_COUNT = 6;
 
     private static final double NEVER_RUNNING_FRACTION = 1.0 / 3;
     private static final double HIGH_DUTY_FRACTION = 0.65;
@@ -25,7 +30,9 @@ final class ThermostatActivity {
     /** It keeps {@link #computeHiddenRatio} finite while no thermostat runs. */
     private static final double MINIMUM_VERIFIED_FRACTION = 0.1;
 
-    private final RoaringBitmap startedDevices = new RoaringBitmap();
+    private final Queue<RoaringBitmap> earlierStartedDevices = EvictingQueue.create(OBSERVATION_PART_COUNT);
+    private RoaringBitmap startedDevices = new RoaringBitmap();
+    private long partStartMillis = Long.MAX_VALUE;
     private long firstMillis = Long.MAX_VALUE;
 
     /** The partition at the first call. A device that joins it later may have run unobserved. */
@@ -51,14 +58,22 @@ final class ThermostatActivity {
                 (isRunning(measurement) ? running : idle).add(deviceIndex);
             }
         });
+        double observationMillis =
+                OBSERVATION_HOURS * settings.previewInterval().toMillis();
+        partStartMillis = Math.min(partStartMillis, reports.nowMillis());
+        if (reports.nowMillis() - partStartMillis >= observationMillis / OBSERVATION_PART_COUNT) {
+            earlierStartedDevices.add(startedDevices);
+            startedDevices = new RoaringBitmap();
+            partStartMillis = reports.nowMillis();
+        }
         startedDevices.or(running.get());
         firstMillis = Math.min(firstMillis, reports.nowMillis());
         int runningCount = running.get().getCardinality();
         int reportingCount = runningCount + idle.get().getCardinality();
         RoaringBitmap neverRunning = RoaringBitmap.andNot(idle.get(), startedDevices);
+        earlierStartedDevices.forEach(neverRunning::andNot);
         aggregate.setControlThermostatCount(reportingCount).setUnverifiedThermostatCount(neverRunning.getCardinality());
-        if (reports.nowMillis() - firstMillis
-                >= OBSERVATION_HOURS * settings.previewInterval().toMillis()) {
+        if (reports.nowMillis() - firstMillis >= observationMillis) {
             aggregate.setThermostats(ThermostatCounts.newBuilder()
                     .setRunningCount(runningCount)
                     .setReportingCount(reportingCount)

@@ -250,6 +250,18 @@ class FieldControlTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"half-zero, true", "field, false"})
+    void raisesAlarmForMetersThatFailUnderTheFirstLeader(String variant, boolean isExpected) {
+        ClosedLoop loop = startEvent(variant, 3000, 300_000, /* doMetersWorkAtFirst= */ true);
+        loop.runUntil(2250);
+
+        assertThat(ClosedLoop.getMeasurement(getEvent(loop))
+                        .getAlarmsList()
+                        .contains(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS))
+                .isEqualTo(isExpected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, DISPATCH_ALARM_OFF_TARGET", "true, DISPATCH_ALARM_NO_REPORTED_LOAD"})
     void selectsNoThermostatWhenAllReportZero(boolean doMetersWorkAtFirst, DispatchAlarm expectedAlarm) {
         ClosedLoop loop = connectFleet("all-zero", DEVICE_COUNT, doMetersWorkAtFirst);
