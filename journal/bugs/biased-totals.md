@@ -43,4 +43,4 @@ Devices without two controls added nothing to the variance; now they do, which c
 One reading cannot show how two events' effects divide. Using it in both results would be unbiased for the second event, but a reading would count twice, and a home's sum would no longer be its shed.
 The rows are flagged `shared_intervals`, and every interval covered the truth. The feeder's event above has such rows too.
 
-**Tests.** `EventAccuracyTest.verifiesAnEventBesideOneForAFeederOfLargerHomes` and `coversTheTruthIfTheHighestReadingsAreMissing`.
+**Tests.** `EventAccuracyTest.verifiesAnEventBesideOneForAFeederOfLargerHomes` and `coversTheTruthIfReadingsAreMissing`.

@@ -81,7 +81,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 });
         output.print(summary.formatTable());
         output.flush();
-        return summary.getFailedCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        return summary.hasPassed() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
     private static LongStream parseRange(String range) {

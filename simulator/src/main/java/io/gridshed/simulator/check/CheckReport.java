@@ -3,11 +3,13 @@ package io.gridshed.simulator.check;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The outcome of a history check, with one result per {@link Promise} in declaration order. */
 public record CheckReport(List<PromiseResult> promises) {
     /**
      * @param isClaimed whether the scenario says that it tests the promise
+     * @param untestedReason why the run can have no case; null if it has one, or should have one
      * @param caseCount how many cases in the history put the promise to the test; 0 means that the run shows nothing
      *     about it
      * @param undecidedCount reachable devices that were still waiting for a release when the history ended
@@ -17,12 +19,17 @@ public record CheckReport(List<PromiseResult> promises) {
             Promise promise,
             String statement,
             boolean isClaimed,
+            @Nullable String untestedReason,
             long caseCount,
             long violationCount,
             long undecidedCount,
             List<String> samples) {
         private boolean hasFailed() {
-            return violationCount > 0 || undecidedCount > 0 || (isClaimed && caseCount == 0);
+            return violationCount > 0 || undecidedCount > 0 || lacksCases();
+        }
+
+        private boolean lacksCases() {
+            return caseCount == 0 && (isClaimed || untestedReason == null);
         }
 
         private String describeVerdict() {
@@ -32,11 +39,11 @@ public record CheckReport(List<PromiseResult> promises) {
             if (undecidedCount > 0) {
                 return "UNDECIDED";
             }
-            return caseCount > 0 ? "kept" : isClaimed ? "UNTESTED" : "untested";
+            return caseCount > 0 ? "kept" : lacksCases() ? "UNTESTED" : "untested";
         }
     }
 
-    /** Returns whether no promise is violated, undecided, or claimed but untested. */
+    /** Returns whether no promise is violated, undecided, or untested although the run claims or exercises it. */
     @JsonProperty("has_passed")
     public boolean hasPassed() {
         return promises.stream().noneMatch(PromiseResult::hasFailed);
@@ -62,6 +69,9 @@ public record CheckReport(List<PromiseResult> promises) {
                     result.caseCount(),
                     result.violationCount(),
                     result.statement()));
+            if (result.untestedReason() != null) {
+                text.append("        %s%n".formatted(result.untestedReason()));
+            }
             if (result.undecidedCount() > 0) {
                 text.append("        The history ends before %d online devices were sent their release%n"
                         .formatted(result.undecidedCount()));

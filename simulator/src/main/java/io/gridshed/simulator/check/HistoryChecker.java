@@ -34,7 +34,11 @@ public final class HistoryChecker {
                 new RegionAutonomyChecker(facts),
                 new RefusalChecker(facts),
                 new ScopeChecker(facts));
-        history.forEachRecord(HistoryFile.ROUNDS, round -> checkers.forEach(checker -> checker.checkRound(round)));
+        var missingCases = new MissingCases(facts);
+        history.forEachRecord(HistoryFile.ROUNDS, round -> {
+            missingCases.addRound(round);
+            checkers.forEach(checker -> checker.checkRound(round));
+        });
         history.forEachRow(HistoryTables.DEVICE_LOG, row -> {
             int device = facts.devices.getIndex(row.deviceId());
             for (PromiseChecker checker : checkers) {
@@ -45,6 +49,8 @@ public final class HistoryChecker {
         });
         history.forEachRecord(HistoryFile.RESULT_ROWS, row -> checkers.forEach(checker -> checker.checkResultRow(row)));
         checkers.forEach(PromiseChecker::finishCheck);
-        return new CheckReport(checkers.stream().map(PromiseChecker::getResult).toList());
+        return new CheckReport(checkers.stream()
+                .map(checker -> checker.getResult(missingCases))
+                .toList());
     }
 }

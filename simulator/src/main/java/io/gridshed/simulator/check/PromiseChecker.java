@@ -60,11 +60,12 @@ abstract class PromiseChecker {
         }
     }
 
-    final CheckReport.PromiseResult getResult() {
+    final CheckReport.PromiseResult getResult(MissingCases missingCases) {
         return new CheckReport.PromiseResult(
                 promise,
                 promise.getStatement(),
                 facts.claimedPromises.contains(promise.name()),
+                caseCount.sum() > 0 ? null : missingCases.findReason(promise).orElse(null),
                 caseCount.sum(),
                 violationCount.get(),
                 undecidedCount.sum(),

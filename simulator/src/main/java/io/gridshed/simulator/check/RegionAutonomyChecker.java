@@ -81,7 +81,7 @@ final class RegionAutonomyChecker extends PromiseChecker {
             }
             long startMicros = Math.max(times.first(), event.startMicros);
             if (startMicros < event.getRunningUntilMicros()) {
-                findStepPeriods(event, regionalEvent.region(), periods)
+                findStepPeriods(event, periods)
                         .subRangeSet(Range.closedOpen(startMicros, event.getRunningUntilMicros()))
                         .asRanges()
                         .forEach(period -> checkRoundGaps(regionalEvent, times, period));
@@ -89,14 +89,10 @@ final class RegionAutonomyChecker extends PromiseChecker {
         });
     }
 
-    /** Returns {@code periods} without the gaps of {@code event}, and what follows a gap that ended during an outage of the region. */
-    private RangeSet<Long> findStepPeriods(EventFacts event, String region, RangeSet<Long> periods) {
+    /** Returns {@code periods} without the gaps of {@code event}. */
+    private static RangeSet<Long> findStepPeriods(EventFacts event, RangeSet<Long> periods) {
         RangeSet<Long> stepPeriods = TreeRangeSet.create(periods);
-        for (Range<Long> gap : event.steps.getPossibleGaps().asRanges()) {
-            boolean canResume =
-                    facts.faults.canServe(region, gap.upperEndpoint() - MAX_ROUND_GAP_MICROS, gap.upperEndpoint());
-            stepPeriods.remove(canResume ? gap : Range.atLeast(gap.lowerEndpoint()));
-        }
+        stepPeriods.removeAll(event.steps.getPossibleGaps());
         return stepPeriods;
     }
 

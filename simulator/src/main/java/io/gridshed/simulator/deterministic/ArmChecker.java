@@ -10,6 +10,7 @@ import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.simulator.deterministic.runtime.Invariant;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -50,11 +51,17 @@ final class ArmChecker {
                 new EventParticipants(event, List.of(), registry, parameters).listParticipants(0, List.of()),
                 Participant::homeId);
         devicesByHomeId.asMap().forEach((homeId, devices) -> {
-            if (!homeId.isEmpty()
-                    && devices.stream().map(Participant::treated).distinct().count() > 1) {
+            if (!homeId.isEmpty() && devices.size() > 1) {
                 context.observer()
-                        .reportViolation("Arms: home_id=%s has a treated device and a control in event_id=%s"
-                                .formatted(homeId, event.getEventId()));
+                        .checkInvariant(
+                                Invariant.HOME_IN_ONE_ARM,
+                                devices.stream()
+                                                .map(Participant::treated)
+                                                .distinct()
+                                                .count()
+                                        == 1,
+                                () -> "Arms: home_id=%s has a treated device and a control in event_id=%s"
+                                        .formatted(homeId, event.getEventId()));
             }
         });
     }

@@ -5,23 +5,31 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.replication.AppliedEntry;
+import io.gridshed.simulator.deterministic.model.OverrunModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.deterministic.runtime.Invariant;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
+import java.util.function.Supplier;
 
 /** Traces the committed entries of one region's control log, checks their approvals, and counts the rounds that lost a race. */
 final class ControlLogObserver {
     private final String region;
     private final SimulationContext context;
     private final RunObserver observer;
+    private final Supplier<RegionStateMachine> getState;
     private long presenceLogIndex;
 
-    ControlLogObserver(String region, SimulationContext context) {
+    /** @param getState returns the replica that has just applied the entry */
+    ControlLogObserver(String region, SimulationContext context, Supplier<RegionStateMachine> getState) {
+        this.getState = getState;
         this.region = region;
         this.context = context;
         observer = context.observer();
@@ -33,6 +41,7 @@ final class ControlLogObserver {
                 parseMessage(ControlResult.parser(), applied.result(), "The result at index=" + applied.index());
         observer.writeTrace(() -> "%s commits index=%d %s -> %s"
                 .formatted(region, applied.index(), describeEntry(entry), formatMessage(result)));
+        recordCommands(entry, applied.index());
         if (entry.getRound().getIsReboundMeasurement()) {
             observer.countCase(Coverage.REBOUND_MEASURED);
         } else if (entry.hasRound()) {
@@ -41,22 +50,54 @@ final class ControlLogObserver {
             presenceLogIndex = applied.index();
         } else if (entry.getLocalAction().hasCancel()) {
             result.getCancelledEventIdsList()
-                    .forEach(eventId -> context.model().events.addLocalCancel(region, eventId));
+                    .forEach(eventId -> context.model()
+                            .events
+                            .addLocalCancel(
+                                    region,
+                                    eventId,
+                                    entry.getTimeMillis(),
+                                    entry.getLocalAction().getCancel().getRampMillis()));
         } else if (entry.hasEventSpec()) {
-            checkApproval(entry.getEventSpec());
+            checkApproval(entry.getEventSpec(), entry.getTimeMillis());
             if (result.getRejection() == Rejection.REJECTION_NONE) {
                 context.model().events.addDelivery(region, entry.getTimeMillis(), entry.getEventSpec());
             }
         }
     }
 
+    private void recordCommands(ControlEntry entry, long logIndex) {
+        RegionStateMachine state = getState.get();
+        OverrunModel overruns = context.model().overruns;
+        for (int deviceIndex = 0; deviceIndex < state.getRegistry().getDeviceCount(); deviceIndex++) {
+            DesiredState command = state.getShadows().getDesiredState(deviceIndex);
+            overruns.addCommand(
+                    region,
+                    state.getRegistry().getDeviceId(deviceIndex),
+                    state.getShadows().getCommandIndex(deviceIndex),
+                    state.getLoggedTimeMillis(),
+                    command.isCurtailment() ? command.eventId() : "");
+        }
+        if (entry.hasConfirmations()) {
+            for (int deviceIndex : Bitmaps.decodeBitmap(entry.getConfirmations().getDevices())) {
+                overruns.addConfirmation(
+                        region,
+                        state.getRegistry().getDeviceId(deviceIndex),
+                        entry.getConfirmations().getObservedLogIndex(),
+                        logIndex,
+                        state.getLoggedTimeMillis());
+            }
+        }
+    }
+
     /** Every command of an event follows such an entry. */
-    private void checkApproval(EventSpec spec) {
-        if (context.model().events.getCommandedWatts(region, spec)
-                        > context.parameters().getApprovalThresholdWatts()
-                && !context.model().approvedEventIds.contains(spec.getEventId())) {
-            observer.reportViolation("region=%s got event_id=%s above the threshold without an approval"
-                    .formatted(region, spec.getEventId()));
+    private void checkApproval(EventSpec spec, long timeMillis) {
+        if (context.model().events.computeCommandedWatts(region, spec, timeMillis)
+                > context.parameters().getApprovalThresholdWatts()) {
+            observer.checkInvariant(
+                    Invariant.APPROVAL_THRESHOLD,
+                    context.model().approvedEventIds.contains(spec.getEventId()),
+                    () -> "region=%s got event_id=%s above the threshold without an approval"
+                            .formatted(region, spec.getEventId()));
         }
     }
 

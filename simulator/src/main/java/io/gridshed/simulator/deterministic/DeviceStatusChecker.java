@@ -14,6 +14,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.control.DeviceStatusReader;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +106,7 @@ final class DeviceStatusChecker {
         if (curtailment == null || !live.isConfirmed() || home.hasChangedLocally()) {
             return;
         }
-        if (!holdsCurtailment(home, curtailment)) {
-            reportContradiction(home, describeAnswer);
-        }
+        checkAnswer(Invariant.SHOWN_STATE_APPLIED, holdsCurtailment(home, curtailment), home, describeAnswer);
     }
 
     /**
@@ -132,16 +131,26 @@ final class DeviceStatusChecker {
         ShownEnd shown = shownEnds.get(home.deviceId);
         if (shown != null
                 && home.isCurtailed()
-                && shown.sequenceNumber().equals(home.getAppliedState().sequenceNumber())
-                && getNowMillis() > shown.endMillis() + CLOCK_TOLERANCE_MILLIS) {
-            reportContradiction(home, shown.describeAnswer());
+                && shown.sequenceNumber().equals(home.getAppliedState().sequenceNumber())) {
+            checkAnswer(
+                    Invariant.SHOWN_END_KEPT,
+                    getNowMillis() <= shown.endMillis() + CLOCK_TOLERANCE_MILLIS,
+                    home,
+                    shown.describeAnswer());
         }
     }
 
-    private void reportContradiction(SimulatedHome home, Supplier<String> describeAnswer) {
+    private void checkAnswer(Invariant invariant, boolean isKept, SimulatedHome home, Supplier<String> describeAnswer) {
         context.observer()
-                .reportViolation("Device status: device_id=%s has is_curtailed=%s and state=%s, but %s"
-                        .formatted(home.deviceId, home.isCurtailed(), home.getAppliedState(), describeAnswer.get()));
+                .checkInvariant(
+                        invariant,
+                        isKept,
+                        () -> "Device status: device_id=%s has is_curtailed=%s and state=%s, but %s"
+                                .formatted(
+                                        home.deviceId,
+                                        home.isCurtailed(),
+                                        home.getAppliedState(),
+                                        describeAnswer.get()));
     }
 
     private long getNowMillis() {

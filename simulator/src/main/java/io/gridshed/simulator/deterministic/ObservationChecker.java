@@ -12,6 +12,7 @@ import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,11 +88,12 @@ record ObservationChecker(
                         answers.size() < node.getDigests().getRanks().getNodeCount(), Coverage.QUERY_LEFT_OUT_A_NODE);
         int deviceCount =
                 answers.stream().mapToInt(ObservationAnswer::getDeviceCount).sum();
-        if (deviceCount != owned.getCardinality()) {
-            context.observer()
-                    .reportViolation("The partitions have device_count=" + deviceCount + " instead of "
-                            + owned.getCardinality());
-        }
+        context.observer()
+                .checkInvariant(
+                        Invariant.PARTITIONS_COVER_DEVICES,
+                        deviceCount == owned.getCardinality(),
+                        () -> "The partitions have device_count=" + deviceCount + " instead of "
+                                + owned.getCardinality());
         checkConfirmations(state, observations, owned);
     }
 
@@ -110,11 +112,11 @@ record ObservationChecker(
             SequenceNumber command = requireNonNull(commands.get(deviceIndex));
             SequenceNumber applied = requireNonNull(appliedByDeviceId.get(deviceId));
             // A renewal can raise the epoch of a state and keep its command index.
-            if (command.isNewerThan(applied) && command.index() > applied.index()) {
-                context.observer()
-                        .reportViolation(
-                                "device_id=" + deviceId + " counts as confirmed, but has not applied " + command);
-            }
+            context.observer()
+                    .checkInvariant(
+                            Invariant.CONFIRMED_STATE_APPLIED,
+                            !command.isNewerThan(applied) || command.index() <= applied.index(),
+                            () -> "device_id=" + deviceId + " counts as confirmed, but has not applied " + command);
         }
     }
 }

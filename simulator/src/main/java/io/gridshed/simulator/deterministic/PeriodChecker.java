@@ -13,6 +13,7 @@ import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,13 +96,12 @@ final class PeriodChecker {
                 }
             }
         }
-        context.observer().countCase(Coverage.CURTAILMENT_COMPARED_WITH_PERIODS);
-        if (!periods.encloses(curtailedMillis)) {
-            context.observer()
-                    .reportViolation(
-                            "Periods: device_id=%s was curtailed for event_id=%s in time_ms=%s, outside periods=%s"
-                                    .formatted(home.deviceId, eventId, curtailedMillis, periods));
-        }
+        context.observer()
+                .checkInvariant(
+                        Invariant.CURTAILMENT_IN_PERIOD,
+                        periods.encloses(curtailedMillis),
+                        () -> "Periods: device_id=%s was curtailed for event_id=%s in time_ms=%s, outside periods=%s"
+                                .formatted(home.deviceId, eventId, curtailedMillis, periods));
     }
 
     /** A curtailment that began before a restored cell's gap is in its event's window during the outage, up to the archived end. */
@@ -142,11 +142,14 @@ final class PeriodChecker {
     private void checkRest(SimulatedHome home, long previousEndMillis, long startMillis) {
         long restMillis = restMillisByDeviceId.getOrDefault(home.deviceId, 0L);
         long breakMillis = startMillis - previousEndMillis;
-        if (breakMillis > 0 && breakMillis + CLOCK_TOLERANCE_MILLIS < restMillis) {
+        if (breakMillis > 0 && restMillis > 0) {
             context.observer()
-                    .reportViolation(
-                            "Periods: device_id=%s began another event at time_ms=%d after break_ms=%d, below rest_ms=%d"
-                                    .formatted(home.deviceId, startMillis, breakMillis, restMillis));
+                    .checkInvariant(
+                            Invariant.REST_BETWEEN_EVENTS,
+                            breakMillis + CLOCK_TOLERANCE_MILLIS >= restMillis,
+                            () ->
+                                    "Periods: device_id=%s began another event at time_ms=%d after break_ms=%d, below rest_ms=%d"
+                                            .formatted(home.deviceId, startMillis, breakMillis, restMillis));
         }
     }
 

@@ -10,6 +10,7 @@ import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramLimits;
+import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.DeviceType;
@@ -126,6 +127,9 @@ final class RegistryRequests extends RequestSource {
 
     void definePrograms() {
         PROGRAM_NAMES.forEach(this::changeProgram);
+        if (context.parameters().hasDefaultRest()) {
+            setProgram(ProgramRate.DEFAULT_PROGRAM, new ProgramLimits(null, null, random.nextLong(10, 40), null));
+        }
     }
 
     void changeAnyProgram() {
@@ -138,6 +142,10 @@ final class RegistryRequests extends RequestSource {
                 random.nextLong(20, 200),
                 random.nextBoolean() ? random.nextLong(60) : null,
                 null);
+        setProgram(name, limits);
+    }
+
+    private void setProgram(String name, ProgramLimits limits) {
         countIfAcknowledged(
                 operator.sendChange(
                         Description.ofDevices("set_program", List.of()),

@@ -80,7 +80,8 @@ final class SimulatedCluster implements RpcNetwork {
         for (String region : REGIONS) {
             List<Host> hosts = createHosts(region);
             LogGroup controlLog = createLog(region + "-control", hosts, root);
-            controlLog.setCommitListener(new ControlLogObserver(region, context)::observeEntry);
+            controlLog.setCommitListener(
+                    new ControlLogObserver(region, context, () -> getCellState(region))::observeEntry);
             LogGroup readingsLog = createLog(region + "-readings", hosts, root);
             for (Host host : hosts) {
                 var server = new SimulatedServer<CellProgram>(

@@ -15,6 +15,7 @@ import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.model.ReferenceModel;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import io.gridshed.simulator.deterministic.runtime.Invariant;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import java.io.IOException;
@@ -24,10 +25,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ public final class Simulation {
     /** The longest lease, and a minute for the clocks' margin and the request's repetition. */
     private static final long LOST_LEASE_MICROS = (ControlTiming.MAX_LEASE.toSeconds() + 60) * EventQueue.SECOND;
 
+    private static final Set<Promise> MODELED_PROMISES =
+            Set.of(Promise.P3, Promise.P4, Promise.P5, Promise.P6, Promise.P7, Promise.P8);
+
     /** Not a divisor of any round interval, so that some checks fall between two rounds. */
     private static final long CONVERGENCE_POLL_MICROS = 730 * EventQueue.MILLISECOND;
 
@@ -49,7 +54,7 @@ public final class Simulation {
     private final SimulatedCluster cluster;
     private final SimulatedOperator operator;
     private final SimulatedConnectors connectors;
-    private final Map<Promise, Long> caseCounts = new EnumMap<>(Promise.class);
+    private final Map<String, Long> caseCounts = new LinkedHashMap<>();
 
     private Simulation(long seed, Path root, @Nullable Consumer<String> traceOutput) throws IOException {
         this.root = root;
@@ -140,6 +145,9 @@ public final class Simulation {
         new ArmChecker(context, cluster).checkEvents();
         context.model().checkCurtailments();
         checkHistory();
+        for (Invariant invariant : Invariant.values()) {
+            caseCounts.put(invariant.name(), (long) context.observer().countInvariantCases(invariant));
+        }
     }
 
     /** Ends all events, brings their results up to date, and compares those with the model. */
@@ -207,10 +215,13 @@ public final class Simulation {
     private void checkHistory() {
         for (CheckReport.PromiseResult result :
                 HistoryChecker.checkHistory(context.history()).promises()) {
-            caseCounts.put(result.promise(), (long) context.observer().countModelCases(result.promise()));
+            if (MODELED_PROMISES.contains(result.promise())) {
+                caseCounts.put(
+                        "model_" + result.promise(), (long) context.observer().countModelCases(result.promise()));
+            }
             // The history's manifests only carry the stored readings. The model checks the published ones.
             if (result.promise() != Promise.P8) {
-                caseCounts.merge(result.promise(), result.caseCount(), Long::sum);
+                caseCounts.put("history_" + result.promise(), result.caseCount());
                 result.samples()
                         .forEach(sample -> context.observer().reportViolation(result.promise() + ": " + sample));
             }

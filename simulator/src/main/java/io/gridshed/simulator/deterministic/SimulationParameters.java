@@ -18,6 +18,7 @@ import java.util.List;
  * @param answersPendingEarly whether the center waits only a second for a registry change to be delivered
  * @param hasConnectors whether every other home uses an MQTT connector, and there are chargers too
  * @param hasApprovals whether large events need a second person
+ * @param hasDefaultRest whether the default program, which most devices have, requires a rest between events
  */
 record SimulationParameters(
         int deviceCount,
@@ -40,7 +41,8 @@ record SimulationParameters(
         boolean hasOneBusyDevice,
         boolean answersPendingEarly,
         boolean hasConnectors,
-        boolean hasApprovals) {
+        boolean hasApprovals,
+        boolean hasDefaultRest) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(long seed, SeededRandom random) {
@@ -68,7 +70,8 @@ record SimulationParameters(
                 random.drawBoolean(0.3),
                 random.drawBoolean(0.3),
                 seed % 8 == 3,
-                seed % 16 == 5);
+                seed % 16 == 5,
+                seed % 7 == 5);
     }
 
     /** About half of the drawn targets exceed it. */

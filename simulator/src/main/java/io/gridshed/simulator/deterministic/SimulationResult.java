@@ -2,7 +2,6 @@ package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
-import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -13,14 +12,14 @@ import java.util.Map;
  * What one seed showed.
  *
  * @param violations empty if the seed passed; a line of a promise's checker starts with the promise's name
- * @param caseCounts how many cases each promise's checker examined
+ * @param caseCounts how many cases each check examined, by its name
  * @param history all records and rows, in the order of their creation
  */
 public record SimulationResult(
         long seed,
         List<String> violations,
         Multiset<Coverage> coverage,
-        Map<Promise, Long> caseCounts,
+        Map<String, Long> caseCounts,
         Duration simulatedTime,
         List<Object> history) {
     /** Returns the violations and the command that reproduces them. */

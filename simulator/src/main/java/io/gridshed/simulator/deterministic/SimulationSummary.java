@@ -10,6 +10,11 @@ import java.util.Map;
 
 /** Totals over many seeds. */
 public final class SimulationSummary {
+    /** The rarest check has a case in about 4% of seeds, so it lacks one in this many with a chance of 0.03%. */
+    private static final int MIN_COVERING_SEED_COUNT = 200;
+
+    private static final String CHECK_PREFIX = "checked_";
+
     /** The occurrences of something, and the number of seeds that had any. */
     private record Tally(long totalCount, long seedCount) {
         Tally addTally(Tally other) {
@@ -26,7 +31,7 @@ public final class SimulationSummary {
         seedCount++;
         failedCount += result.violations().isEmpty() ? 0 : 1;
         simulatedTime = simulatedTime.plus(result.simulatedTime());
-        result.caseCounts().forEach((promise, caseCount) -> addCount("checked_" + promise, caseCount));
+        result.caseCounts().forEach((name, caseCount) -> addCount(CHECK_PREFIX + name, caseCount));
         for (Coverage situation : Coverage.values()) {
             addCount(situation.name(), result.coverage().count(situation));
         }
@@ -46,10 +51,27 @@ public final class SimulationSummary {
                 Maps.filterValues(tallies, tally -> tally.totalCount() == 0).keySet());
     }
 
+    /** Returns whether no seed failed, and each check had a case unless the seeds are too few for that. */
+    public boolean hasPassed() {
+        return failedCount == 0
+                && (seedCount < MIN_COVERING_SEED_COUNT
+                        || listChecksWithoutCases().isEmpty());
+    }
+
+    private List<String> listChecksWithoutCases() {
+        return listUnreachedCases().stream()
+                .filter(name -> name.startsWith(CHECK_PREFIX))
+                .toList();
+    }
+
     public String formatTable() {
         var text = new StringBuilder("%-40s %14s %10s%n".formatted("CASE", "OCCURRENCES", "SEEDS"));
         tallies.forEach((name, tally) ->
                 text.append("%-40s %14d %10d%n".formatted(name, tally.totalCount(), tally.seedCount())));
+        if (!listChecksWithoutCases().isEmpty()) {
+            text.append("Checks without a case, which fail a run of at least %d seeds: %s%n"
+                    .formatted(MIN_COVERING_SEED_COUNT, String.join(", ", listChecksWithoutCases())));
+        }
         return text.append("Seeds: %d, failed: %d, simulated seconds: %d%n"
                         .formatted(seedCount, failedCount, simulatedTime.toSeconds()))
                 .toString();

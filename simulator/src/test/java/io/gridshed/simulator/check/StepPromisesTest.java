@@ -3,6 +3,7 @@ package io.gridshed.simulator.check;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.OperatorRecord.Outcome;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StepPromisesTest {
@@ -42,6 +43,14 @@ class StepPromisesTest {
     @Test
     void detectsARegionThatStaysPausedAfterALongPartition() {
         createCutOffHistory(1100).assertViolates("had no round", Promise.P9);
+    }
+
+    @Test
+    void detectsARegionThatStaysPausedAfterAnOutageAtTheEndOfAGap() {
+        createCutOffHistory(800)
+                .addFault(790, ServerStep.PAUSE, HistoryBuilder.NORTH_NODES, List.of())
+                .addFault(810, ServerStep.RESUME, HistoryBuilder.NORTH_NODES, List.of())
+                .assertViolates("had no round", Promise.P9);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableMultiset;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,25 @@ class SimulationTest {
             assertThat(trace).hasSizeGreaterThan(history.size());
             assertThat(Simulation.runSeed(seed + 1, null).history()).isNotEqualTo(history);
         }
+    }
+
+    @Test
+    void failsACheckWithoutCasesUnlessTheSeedsAreFew() {
+        var summary = new SimulationSummary();
+        var result = new SimulationResult(
+                1,
+                List.of(),
+                ImmutableMultiset.of(),
+                Map.of("model_P7", 5L, "history_P7", 0L),
+                Duration.ZERO,
+                List.of());
+        summary.addResult(result);
+        assertThat(summary.hasPassed()).isTrue();
+        assertThat(summary.formatTable()).containsPattern("Checks without a case.*: checked_history_p7\\R");
+
+        Collections.nCopies(199, result).forEach(summary::addResult);
+
+        assertThat(summary.hasPassed()).isFalse();
     }
 
     @Test

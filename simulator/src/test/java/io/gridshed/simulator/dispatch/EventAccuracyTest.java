@@ -69,9 +69,10 @@ class EventAccuracyTest {
         assertThat(study.runTrials(2).getFirst().computeRelativeErrors().mean()).isCloseTo(0, within(0.02));
     }
 
-    @Test
-    void coversTheTruthIfTheHighestReadingsAreMissing() {
-        var study = new EventAccuracyStudy(Timeline.MISSING_PEAKS_IN_BOTH_ARMS, LoopFleet.PHYSICAL, 2000, 300);
+    @ParameterizedTest
+    @EnumSource(names = {"MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS", "MISSING_AT_RANDOM"})
+    void coversTheTruthIfReadingsAreMissing(Timeline timeline) {
+        var study = new EventAccuracyStudy(timeline, LoopFleet.PHYSICAL, 2000, 300);
 
         assertThat(study.runTrials(3).getFirst().countCovered()).isEqualTo(3);
     }

@@ -10,10 +10,10 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.EventStep;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,10 +30,14 @@ public final class EventModel {
 
     private record RegionalEvent(String region, String eventId) {}
 
+    /** The target that a region had at its own cancel, and until when its devices may hold it. */
+    private record CancelRamp(long watts, long endMillis) {}
+
     private final Map<RegionalEvent, NavigableMap<Long, RangeSet<Long>>> gapsByDeliveryMillis = new HashMap<>();
     private final ListMultimap<String, Schedule> schedulesByEventId = ArrayListMultimap.create();
     private final List<Cancel> cancels = new ArrayList<>();
-    private final Set<RegionalEvent> localCancels = new HashSet<>();
+    private final Map<RegionalEvent, EventSpec> deliveredSpecs = new HashMap<>();
+    private final Map<RegionalEvent, CancelRamp> localCancels = new HashMap<>();
 
     private final Map<String, Register<Instant>> ends = new HashMap<>();
 
@@ -57,16 +61,44 @@ public final class EventModel {
     }
 
     /** Records that {@code region} has committed a cancel from its own API. */
-    public void addLocalCancel(String region, String eventId) {
-        localCancels.add(new RegionalEvent(region, eventId));
+    public void addLocalCancel(String region, String eventId, long timeMillis, long rampMillis) {
+        var event = new RegionalEvent(region, eventId);
+        EventSpec spec = deliveredSpecs.getOrDefault(event, EventSpec.getDefaultInstance());
+        var ramp = new CancelRamp(
+                computeShareWatts(spec, timeMillis), Math.min(timeMillis + rampMillis, spec.getEndMillis()));
+        localCancels.merge(
+                event,
+                ramp,
+                (first, second) -> new CancelRamp(first.watts, Math.min(first.endMillis, second.endMillis)));
     }
 
-    /** Returns the total target of {@code spec}, or only the share of {@code region} if the other of the two has cancelled its own. */
-    public long getCommandedWatts(String region, EventSpec spec) {
-        return localCancels.stream()
-                        .anyMatch(cancel -> cancel.eventId.equals(spec.getEventId()) && !cancel.region.equals(region))
-                ? spec.getTargetWatts()
-                : spec.getTotalTargetWatts();
+    /** Returns the total target of {@code spec}. If the other of the two regions has cancelled its share, that counts only during its ramp. */
+    public long computeCommandedWatts(String region, EventSpec spec, long timeMillis) {
+        return localCancels.entrySet().stream()
+                .filter(cancel -> cancel.getKey().eventId.equals(spec.getEventId())
+                        && !cancel.getKey().region.equals(region))
+                .map(Map.Entry::getValue)
+                .mapToLong(ramp -> Math.max(
+                        spec.getTargetWatts(),
+                        computeShareWatts(spec, timeMillis) + (timeMillis < ramp.endMillis ? ramp.watts : 0)))
+                .findAny()
+                .orElse(spec.getTotalTargetWatts());
+    }
+
+    /** Returns the region's part of the step that is in force at {@code timeMillis}. */
+    private static long computeShareWatts(EventSpec spec, long timeMillis) {
+        if (spec.getIsCancelled()
+                || spec.getIsOutOfScope()
+                || timeMillis < spec.getStartMillis()
+                || timeMillis >= spec.getEndMillis()) {
+            return 0;
+        }
+        long totalWatts = spec.getStepsList().stream()
+                .filter(step -> step.getStartMillis() <= timeMillis)
+                .map(EventStep::getWatts)
+                .reduce((_, later) -> later)
+                .orElse(spec.getTotalTargetWatts());
+        return totalWatts * spec.getTargetWatts() / Math.max(1, spec.getTotalTargetWatts());
     }
 
     /** Returns since when the event is cancelled in {@code region}, or {@link Operation#NEVER}. */
@@ -89,6 +121,7 @@ public final class EventModel {
 
     /** Records a revision that {@code region} committed at {@code timeMillis}. */
     public void addDelivery(String region, long timeMillis, EventSpec spec) {
+        deliveredSpecs.put(new RegionalEvent(region, spec.getEventId()), spec);
         RangeSet<Long> gaps = TreeRangeSet.create();
         spec.getStepsList().forEach(step -> applyStep(gaps, step.getStartMillis(), (double) step.getWatts()));
         gapsByDeliveryMillis

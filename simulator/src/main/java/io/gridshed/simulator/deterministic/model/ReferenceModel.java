@@ -15,6 +15,7 @@ public final class ReferenceModel {
     public final EventModel events = new EventModel();
     public final ExemptionModel exemptions = new ExemptionModel(registry);
     public final ReadingModel readings = new ReadingModel(registry);
+    public final OverrunModel overruns = new OverrunModel();
     public final ResultModel results;
 
     /** The events for which a second person's approval or an override has been sent. */
@@ -27,7 +28,7 @@ public final class ReferenceModel {
 
     public ReferenceModel(ModelReport report) {
         this.report = report;
-        results = new ResultModel(events, readings, report);
+        results = new ResultModel(events, readings, overruns, report);
     }
 
     public void addTransmission(Curtailment curtailment) {

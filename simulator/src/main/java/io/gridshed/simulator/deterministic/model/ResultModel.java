@@ -54,6 +54,7 @@ public final class ResultModel {
 
     private final EventModel events;
     private final ReadingModel readings;
+    private final OverrunModel overruns;
     private final ModelReport report;
     private final Map<Version, String> hashes = new HashMap<>();
     private final Map<Version, Long> firstReadMicros = new LinkedHashMap<>();
@@ -63,7 +64,8 @@ public final class ResultModel {
     /** Versions whose rows were read before the loss of their region, and which its replacement has not listed. */
     private final Set<Version> lostVersions = new HashSet<>();
 
-    ResultModel(EventModel events, ReadingModel readings, ModelReport report) {
+    ResultModel(EventModel events, ReadingModel readings, OverrunModel overruns, ModelReport report) {
+        this.overruns = overruns;
         this.events = events;
         this.readings = readings;
         this.report = report;
@@ -134,6 +136,11 @@ public final class ResultModel {
             Participant device = evidence.rows().get(rowIndex).participant();
             DeviceReadings inputs = evidence.readings().get(rowIndex);
             int settledEnd = device.findSettledEnd(Math.toIntExact(intervalCount));
+            if (settledEnd > intervalCount
+                    && !readings.mayPrecedeRebuild(new ReadingModel.Key(device.deviceId(), startMillis))) {
+                checkOverrun(
+                        manifest, device.deviceId(), startMillis + settledEnd * intervalMillis - intervalMillis / 2);
+            }
             for (int offset = -ramps.rampInIntervalCount();
                     offset < Math.max(settledEnd, intervalCount + ramps.rampOutIntervalCount()) && device.treated();
                     offset++) {
@@ -185,6 +192,22 @@ public final class ResultModel {
                 }
             }
         }
+    }
+
+    /** @param middleMillis of the last interval that the row settles */
+    private void checkOverrun(RegionalManifest manifest, String deviceId, long middleMillis) {
+        long windowEndMillis = manifest.parameters().windowEnd().toEpochMilli();
+        report.checkCase(
+                Promise.P7,
+                overruns.mayOverrun(
+                        manifest.region(),
+                        deviceId,
+                        manifest.eventId(),
+                        manifest.cut().controlIndex(),
+                        windowEndMillis,
+                        middleMillis),
+                () -> "%s settles an overrun of device_id=%s, which had no unconfirmed release at time_ms=%d"
+                        .formatted(identifyVersion(manifest), deviceId, middleMillis));
     }
 
     /** Checks the versions that are paid for, all of which were brought up to date after {@code requestedMicros}. */

@@ -17,6 +17,7 @@ public final class RunObserver {
     private final @Nullable Consumer<String> traceOutput;
     private final Multiset<Coverage> coverage = EnumMultiset.create(Coverage.class);
     private final Multiset<Promise> modelCases = EnumMultiset.create(Promise.class);
+    private final Multiset<Invariant> invariantCases = EnumMultiset.create(Invariant.class);
     private final Set<String> violations = new LinkedHashSet<>();
 
     public RunObserver(EventQueue queue, @Nullable Consumer<String> traceOutput) {
@@ -46,6 +47,18 @@ public final class RunObserver {
 
     public int countModelCases(Promise promise) {
         return modelCases.count(promise);
+    }
+
+    /** Counts a case of {@code invariant}, and reports it unless {@code isKept}. */
+    public void checkInvariant(Invariant invariant, boolean isKept, Supplier<String> describeViolation) {
+        invariantCases.add(invariant);
+        if (!isKept) {
+            reportViolation(describeViolation.get());
+        }
+    }
+
+    public int countInvariantCases(Invariant invariant) {
+        return invariantCases.count(invariant);
     }
 
     public void reportViolation(String description) {

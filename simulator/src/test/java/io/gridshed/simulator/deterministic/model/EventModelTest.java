@@ -39,19 +39,19 @@ class EventModelTest {
     }
 
     @Test
-    void omitsFromTheCommandedTargetOnlyTheShareThatAnotherRegionHasCancelled() {
+    void omitsTheShareThatAnotherRegionHasCancelledOnlyAfterItsRamp() {
         var events = new EventModel();
-        EventSpec spec = EventSpec.newBuilder()
-                .setEventId("E1")
-                .setTargetWatts(35)
-                .setTotalTargetWatts(70)
-                .build();
-        events.addLocalCancel("south", "E2");
-        assertThat(events.getCommandedWatts("north", spec)).isEqualTo(70);
+        EventSpec.Builder spec = EventSpec.newBuilder().setEventId("E1").setEndMillis(900_000);
+        events.addDelivery(
+                "south", 0, spec.setTargetWatts(15).setTotalTargetWatts(30).build());
+        EventSpec raised = spec.setTargetWatts(35).setTotalTargetWatts(70).build();
+        events.addLocalCancel("south", "E2", 10_000, 0);
+        assertThat(events.computeCommandedWatts("north", raised, 20_000)).isEqualTo(70);
 
-        events.addLocalCancel("south", "E1");
+        events.addLocalCancel("south", "E1", 10_000, 60_000);
 
-        assertThat(events.getCommandedWatts("north", spec)).isEqualTo(35);
-        assertThat(events.getCommandedWatts("south", spec)).isEqualTo(70);
+        assertThat(events.computeCommandedWatts("north", raised, 20_000)).isEqualTo(50);
+        assertThat(events.computeCommandedWatts("north", raised, 70_000)).isEqualTo(35);
+        assertThat(events.computeCommandedWatts("south", raised, 70_000)).isEqualTo(70);
     }
 }
