@@ -2,7 +2,7 @@
 """Runs operators and devices against a replicated cluster under random faults, and checks the recorded history.
 
 Exits with 1 if check_history.py reports a violation, 0 if not, and 2 if the run failed. It needs root, because each node
-runs in its own network namespace. See docs/internals/black-box-test.md.
+runs in its own network namespace. See docs/internals/testing.md.
 """
 
 import argparse

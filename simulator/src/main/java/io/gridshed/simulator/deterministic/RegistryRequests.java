@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.DeviceListRequest;
@@ -10,7 +11,6 @@ import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramLimits;
-import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.DeviceType;
@@ -38,6 +38,7 @@ final class RegistryRequests extends RequestSource {
     static final String PROGRAM = "program";
     static final String SUBSTATION = "substation";
 
+    private static final String REST_PROGRAM = "rested";
     private static final List<String> PROGRAM_NAMES = List.of("summer", "winter");
 
     /** By device: the columns that never change. */
@@ -68,6 +69,12 @@ final class RegistryRequests extends RequestSource {
         for (String deviceId : chargerIds) {
             defineDevice(deviceId, region, rows.size(), DeviceType.EV_CHARGER, ConnectorConfig.OCPP_KIND);
             rows.put(deviceId, Map.of(RegistryModel.REGION, region, RegistryModel.HOME_ID, ""));
+        }
+        if (context.parameters().hasRests()) {
+            rows.replaceAll((_, row) -> ImmutableMap.<String, String>builder()
+                    .putAll(row)
+                    .put(PROGRAM, REST_PROGRAM)
+                    .buildOrThrow());
         }
         importUntilCommitted(rows);
     }
@@ -127,8 +134,8 @@ final class RegistryRequests extends RequestSource {
 
     void definePrograms() {
         PROGRAM_NAMES.forEach(this::changeProgram);
-        if (context.parameters().hasDefaultRest()) {
-            setProgram(ProgramRate.DEFAULT_PROGRAM, new ProgramLimits(null, null, random.nextLong(10, 40), null));
+        if (context.parameters().hasRests()) {
+            setProgram(REST_PROGRAM, new ProgramLimits(null, null, random.nextLong(10, 40), null));
         }
     }
 

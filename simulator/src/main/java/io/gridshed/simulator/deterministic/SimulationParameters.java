@@ -18,7 +18,7 @@ import java.util.List;
  * @param answersPendingEarly whether the center waits only a second for a registry change to be delivered
  * @param hasConnectors whether every other home uses an MQTT connector, and there are chargers too
  * @param hasApprovals whether large events need a second person
- * @param hasDefaultRest whether the default program, which most devices have, requires a rest between events
+ * @param hasRests whether the devices are enrolled in a program that requires a rest between events
  */
 record SimulationParameters(
         int deviceCount,
@@ -42,7 +42,7 @@ record SimulationParameters(
         boolean answersPendingEarly,
         boolean hasConnectors,
         boolean hasApprovals,
-        boolean hasDefaultRest) {
+        boolean hasRests) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(long seed, SeededRandom random) {
