@@ -25,10 +25,11 @@ def replay_request(send_attempt: Callable[[], Json]) -> None:
 def end_load(workload: Workload) -> None:
     cluster = workload.cluster
     workload.executor.shutdown()
+    workload.attempt_executor.shutdown()
     restart_crashed_nodes(workload, cluster.list_node_ids())
     wait_until(cluster.are_regions_ready, 60)
     cluster.record_entry("note", phase="replay")
-    workload.executor = ThreadPoolExecutor(12)
+    workload.executor, workload.attempt_executor = ThreadPoolExecutor(12), ThreadPoolExecutor(12)
     list(workload.executor.map(replay_request, list(workload.unresolved_requests)))
     workload.send_change("cancel_all", "POST", "/v1/cancel-all", {})
     list(workload.executor.map(workload.install_key, workload.hot_device_ids))

@@ -81,6 +81,7 @@ class Workload:
         self.exemption_ids: list[str] = []
         self.removed_ids: set[str] = set()
         self.unresolved_requests: list[Callable[[], Json]] = []
+        self.attempt_executor = ThreadPoolExecutor(32)  # For the requests of tasks that can run while executor shuts down.
         self.counter = iter(range(1, 10**9))
 
     def enroll_fleet(self) -> None:
@@ -127,7 +128,7 @@ class Workload:
         send_attempt = partial(cluster.send_request, method, path, body, site, key, operation=operation)
         if self.random.random() < 0.25 and operation not in ("import", "import_exemptions"):
             for node_id in self.random.sample(cluster.node_ids[site], min(2, len(cluster.node_ids[site]))):
-                self.executor.submit(send_attempt, node_id)
+                self.attempt_executor.submit(send_attempt, node_id)
         for _ in range(attempt_count):
             response = send_attempt()
             if response["http_status"] not in (0, 202, 429, 503, 504):
@@ -330,7 +331,7 @@ class Workload:
         if "token" in details:
             self.send_change("revoke_token", "DELETE", f"/v1/tokens/{details['token_id']}", None)
             for node_id in self.cluster.list_node_ids():
-                self.executor.submit(
+                self.attempt_executor.submit(
                     self.cluster.send_request,
                     "GET",
                     "/v1/session",
