@@ -177,6 +177,10 @@ record ReturnQuoter(RegionLinks links, DispatchSettings dispatch, boolean isPrev
                     .max(Map.Entry.comparingByValue())
                     .ifPresent(excess -> sentences.add(
                             describeUnmetLimit(event, "The limit of feeder=" + excess.getKey(), excess.getValue())));
+            if (loadReturn.feederExcessMw().size() > 1) {
+                sentences.add("It exceeds the limits of "
+                        + loadReturn.feederExcessMw().size() + " feeders in all.");
+            }
         }
         return sentences;
     }

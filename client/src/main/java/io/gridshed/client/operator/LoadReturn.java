@@ -9,7 +9,7 @@ import java.util.Map;
  * @param rampMwPerMinute the most load that returns in a minute
  * @param rampExcessMwPerMinute above the event's own limit, or what the fleet's limit leaves to it
  * @param leaseExcessMwPerMinute the same if all leases expired, as after the loss of a cell
- * @param feederExcessMw by feeder, for the ten largest excesses of each region
+ * @param feederExcessMw by feeder, above the event's part of its limit
  */
 public record LoadReturn(
         double peakReboundMw,

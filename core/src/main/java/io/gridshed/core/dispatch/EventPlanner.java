@@ -32,12 +32,14 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Plans the remainder of an event, for a quote and for a round alike, from the pools that its rounds select from.
  *
+ * @param eventId that of {@code spec}, unless that is from {@link PlanSchedule#findLaterSpec}, which clears it
  * @param leadMillis how long before the start the first devices begin
  */
 record EventPlanner(
         RegionState state,
         FleetModel model,
         DispatchSettings settings,
+        String eventId,
         EventSpec spec,
         DevicePools pools,
         SupplyCurve supply,
@@ -79,6 +81,10 @@ record EventPlanner(
                 RotationSchedule.DEFAULT_WINDOW_FRACTION,
                 false,
                 RoundMeasurement.getDefaultInstance());
+    }
+
+    EventPlanner withEventId(String otherEventId) {
+        return new EventPlanner(state, model, settings, otherEventId, spec, pools, supply, leadMillis, nowMillis);
     }
 
     /** Quotes an event that has selected no device. Its capacity is the lowest of its plans, and its intervals are the first plan's. */
@@ -163,12 +169,13 @@ record EventPlanner(
     }
 
     static void setPlan(RoundEntry.Builder round, EventPlan plan) {
-        // The entry has the decay once, in the forecast that the ramp budget reads.
+        // The entry has the decay and the feeders once, in the forecast that the ramp budget and the status read.
         round.getControllerStateBuilder()
                 .setPlan(plan)
                 .setReturnForecast(plan.getReturnForecast())
                 .getPlanBuilder()
                 .getReturnForecastBuilder()
+                .clearFeederExcesses()
                 .clearPresentDecayWatts()
                 .clearFinalDecayWatts();
         if (plan.getHasShortfall()) {
@@ -230,7 +237,7 @@ record EventPlanner(
                 .setRestoreWindowMillis(EventSteps.computeRestoreWindowMillis(
                         EventSteps.getWholeSpec(spec), grid.endMillis(), nowMillis))
                 .build();
-        new ReturnPlanner(state, settings, planned, progress.assigned(), pools, supply)
+        new ReturnPlanner(state, settings, eventId, planned, progress.assigned(), pools, supply)
                 .addReturn(solution.plan(), solution.first(), solution.last());
         return solution.plan().setTimeMillis(nowMillis);
     }

@@ -3,7 +3,6 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.plan.ReturnModel;
 import io.gridshed.core.plan.proto.FeederExcess;
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventScope;
@@ -29,8 +28,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param noiseWatts by how much the rebound of these few devices can exceed its expectation
  */
 record FeederShare(String feeder, RoaringBitmap devices, double fraction, double limitWatts, double noiseWatts) {
-    private static final int MAXIMUM_EXCESS_COUNT = 10;
-
     /** In rated powers: 2.5 standard deviations of the difference of two loads that are each on half of the time. */
     private static final double NOISE_RATIO = 1.75;
 
@@ -46,6 +43,7 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
     static List<FeederShare> listShares(
             RegionState state,
             DispatchSettings settings,
+            String eventId,
             EventSpec spec,
             Supplier<ExpectedSelection> getSelection,
             ReturnModel model) {
@@ -66,7 +64,7 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
                 .toArray();
         double[] typeFractions =
                 DeviceType.ALL.stream().mapToDouble(model::getDeferredFraction).toArray();
-        RoaringBitmap usedByOthers = findOverlappingDevices(state, settings, spec);
+        var others = OverlappingReturns.findReturns(state, settings, eventId, spec);
         List<FeederShare> shares = new ArrayList<>();
         limits.forEach((feeder, limitWatts) -> {
             RoaringBitmap all = state.findDevicesInScope(
@@ -86,7 +84,7 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
                 variance += probability * ratedWatts * ratedWatts;
             }
             if (fraction > 0) {
-                double ownFraction = usedCount / (usedCount + RoaringBitmap.andCardinality(all, usedByOthers));
+                double ownFraction = usedCount / (usedCount + others.estimateDeviceCount(all));
                 shares.add(new FeederShare(
                         feeder,
                         members,
@@ -101,7 +99,7 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
     }
 
     /**
-     * Returns the largest excesses of {@code feeders}.
+     * Returns the excesses of {@code feeders}, in descending order.
      *
      * @param regionPeakWatts the peak at the region's own rate of return, which no feeder exceeds
      */
@@ -126,7 +124,6 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
         return excesses.filter(excess -> excess.getExcessWatts() > 0)
                 .sorted(Comparator.comparingLong(FeederExcess::getExcessWatts).reversed())
                 .filter(excess -> feeders.add(excess.getFeeder()))
-                .limit(MAXIMUM_EXCESS_COUNT)
                 .toList();
     }
 
@@ -138,17 +135,5 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
     /** Returns the rebound of the whole region at which the feeder reaches its limit. */
     double getRegionLimitWatts() {
         return Math.max(limitWatts / 2, limitWatts - noiseWatts) / fraction;
-    }
-
-    /** Returns the devices of the other events that rebound between the end and the hard end of {@code spec}. */
-    private static RoaringBitmap findOverlappingDevices(RegionState state, DispatchSettings settings, EventSpec spec) {
-        return RoaringBitmap.or(state.getEvents().stream()
-                .filter(other -> !other.getEventId().equals(spec.getEventId())
-                        && !other.selectedDevices().isEmpty()
-                        && ReboundMeter.getEndMillis(other, settings) > spec.getEndMillis()
-                        && (!other.isRunning()
-                                || other.getSpec().getEndMillis() <= RegionEvent.computeScheduledHardEndMillis(spec)))
-                .map(RegionEvent::selectedDevices)
-                .iterator());
     }
 }

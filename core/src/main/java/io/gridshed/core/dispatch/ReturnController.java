@@ -106,6 +106,7 @@ final class ReturnController {
                         FeederShare.listShares(
                                 state,
                                 settings,
+                                event.getEventId(),
                                 cancelled,
                                 () -> ExpectedSelection.fromEndedEvent(
                                         event, Math.min(spec.getEndMillis(), event.getCancelMillis())),
@@ -125,7 +126,12 @@ final class ReturnController {
         ReturnModel model = replayTraces(spec.getEndMillis());
         var peaks = new WindowPeaks(state, settings, spec, event.selectedDevices(), model);
         List<FeederShare> feeders = FeederShare.listShares(
-                state, settings, spec, () -> ExpectedSelection.fromEndedEvent(event, spec.getEndMillis()), model);
+                state,
+                settings,
+                event.getEventId(),
+                spec,
+                () -> ExpectedSelection.fromEndedEvent(event, spec.getEndMillis()),
+                model);
         double trustedFraction = Math.min(
                 1,
                 0.5

@@ -21,6 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
 record ReturnPlanner(
         RegionState state,
         DispatchSettings settings,
+        String eventId,
         EventSpec spec,
         RoaringBitmap assigned,
         DevicePools pools,
@@ -58,6 +59,7 @@ record ReturnPlanner(
         List<FeederShare> feeders = FeederShare.listShares(
                 state,
                 settings,
+                eventId,
                 spec,
                 () -> ExpectedSelection.fromSupply(
                         state.getRegistry(),

@@ -64,6 +64,11 @@ public final class RoundPlanner {
 
     /** Returns what the region could deliver for {@code spec}, from the forecast load of the devices that will be eligible. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
+        return quoteCapacity(spec, spec.getEventId(), nowMillis);
+    }
+
+    /** @param eventId the event that {@code spec} describes, or whose later plans it describes */
+    private CapacityQuote quoteCapacity(EventSpec spec, String eventId, long nowMillis) {
         long selectionMillis = RoundSchedule.getSelectionMillis(spec);
         if (selectionMillis > nowMillis) {
             CandidateSurvey survey = selector.forecastSurvey(spec, selectionMillis, nowMillis);
@@ -73,7 +78,7 @@ public final class RoundPlanner {
                     selector.forecastAvailability(spec, survey, selectionMillis),
                     getModel(nowMillis),
                     nowMillis,
-                    EventPlanner::createQuote);
+                    planner -> planner.withEventId(eventId).createQuote());
         }
         CandidateSurvey survey = selector.getSurvey(spec, nowMillis);
         return quoteSurvey(
@@ -82,7 +87,7 @@ public final class RoundPlanner {
                 selector.findAvailability(spec, survey, nowMillis),
                 getModel(nowMillis),
                 nowMillis,
-                EventPlanner::createQuote);
+                planner -> planner.withEventId(eventId).createQuote());
     }
 
     /** Returns the capacity of an event like {@code template} from each of the next whole hours. */
@@ -120,7 +125,8 @@ public final class RoundPlanner {
                 pools.createSupplyCurve(StratumResponse.createPriors(design, survey.strata(), model::getInitialRatio));
         long leadMillis = RoundSchedule.computeLeadMillis(survey.strata(), model, settings);
         CapacityQuote.Builder quote = createQuote
-                .apply(new EventPlanner(state, model, settings, spec, pools, supply, leadMillis, nowMillis))
+                .apply(new EventPlanner(
+                        state, model, settings, spec.getEventId(), spec, pools, supply, leadMillis, nowMillis))
                 .setCandidateCount(availability.eligible().getCardinality())
                 .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis));
 
@@ -144,10 +150,8 @@ public final class RoundPlanner {
             Function<Availability, CapacityQuote> quoteDevices = devices ->
                     quoteSurvey(spec, survey, devices, getModel(nowMillis), nowMillis, EventPlanner::quoteSupply);
             CapacityQuote quote = quoteDevices.apply(availability);
-            RoaringBitmap curtailed = RoaringBitmap.or(state.getEvents().stream()
-                    .filter(event -> event.isRunning() && CommandTimes.getPlannedBeginMillis(event) <= nowMillis)
-                    .map(RegionEvent::assignedDevices)
-                    .iterator());
+            RoaringBitmap curtailed =
+                    state.findBusyDevices(spec.getEventId(), availability.eligible(), nowMillis, nowMillis + 1);
             availableWatts = (curtailed.isEmpty() ? quote : quoteDevices.apply(availability.withoutDevices(curtailed)))
                     .getCapacityWatts();
             standingQuote = quote;
@@ -156,7 +160,7 @@ public final class RoundPlanner {
         return survey.scan().eligibleCount();
     }
 
-    /** Returns the capacity of {@link #getStandingQuote} without the devices that running events already curtail. */
+    /** Returns the capacity of {@link #getStandingQuote} without the devices whose curtailment has begun and not ended. */
     public double getAvailableWatts() {
         return availableWatts;
     }
@@ -237,6 +241,7 @@ public final class RoundPlanner {
                             state,
                             getModel(nowMillis),
                             settings,
+                            spec.getEventId(),
                             spec,
                             inputs.pools(),
                             inputs.supply(),
@@ -277,7 +282,8 @@ public final class RoundPlanner {
         return RoundQueue.isChanged(event) && CommandTimes.getPlannedBeginMillis(event) <= nowMillis
                 ? Optional.empty()
                 : PlanSchedule.findLaterSpec(event.getSpec(), nowMillis, settings)
-                        .map(later -> quotes.getQuote(later, nowMillis, () -> quoteCapacity(later, nowMillis))
+                        .map(later -> quotes.getQuote(
+                                        later, nowMillis, () -> quoteCapacity(later, event.getEventId(), nowMillis))
                                 .getPlan());
     }
 

@@ -123,7 +123,7 @@ public final class EventSteps {
     }
 
     /** Returns the steps over all regions. A constant target is one step, which is no gap even if the total is unknown. */
-    static List<EventStep> listSteps(EventSpec spec) {
+    public static List<EventStep> listSteps(EventSpec spec) {
         EventSpec whole = getWholeSpec(spec);
         if (whole.getIsOutOfScope()) {
             return List.of(createStep(whole.getStartMillis(), whole.getEndMillis(), 0));

@@ -1,18 +1,22 @@
 package io.gridshed.core.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.plan.proto.FeederExcess;
 import io.gridshed.core.plan.proto.ReturnForecast;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FeederLimits;
 import io.gridshed.core.region.proto.RegistryChange;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The region has five equal feeders. The limit of {@code f0} is so low that its excess is nearly its rebound. */
 class FeederShareTest {
     private static final int DEVICE_COUNT = 5000;
+    private static final long HOUR_MILLIS = 3_600_000;
 
     private final PlannerFixture region = new PlannerFixture();
 
@@ -65,6 +69,124 @@ class FeederShareTest {
         spec.getFeederFractionsBuilder().putFractions("f0", 0.5);
 
         assertThat(quoteExcessWatts(spec)).isPositive();
+    }
+
+    @Test
+    void listsTheExcessOfEveryFeeder() {
+        region.enrollDevices(1400, (device, deviceIndex) -> device.setFeeder("g" + deviceIndex % 14));
+        region.advanceRound(DEVICE_COUNT + 1400);
+        FeederLimits.Builder limits = FeederLimits.newBuilder();
+        IntStream.range(0, 14).forEach(index -> limits.putMaxReboundWatts("g" + index, 1));
+        region.applyChange(RegistryChange.newBuilder().setPutFeederLimits(limits));
+
+        region.dispatchEvent(region.createSpec("E1", 2000, 50));
+
+        assertThat(region.getEvent("E1").controllerState().getReturnForecast().getFeederExcessesList())
+                .extracting(FeederExcess::getFeeder)
+                .containsAll(limits.getMaxReboundWattsMap().keySet());
+    }
+
+    @Test
+    void dividesALimitBetweenScheduledEventsByTheirTargets() {
+        EventSpec.Builder spec = createScheduledSpec("E2", 200, 1);
+        long limitWatts = putSufficientLimit(spec);
+        long slackWatts = limitWatts / 3;
+
+        region.dispatchEvent(createScheduledSpec("E1", 600, 1));
+
+        assertThat(region.getEvent("E1").selectedDevices().isEmpty()).isTrue();
+        assertThat(quoteExcessWatts(spec)).isCloseTo(limitWatts * 3 / 4 - slackWatts, withinPercentage(15));
+    }
+
+    @Test
+    void showsTheExcessThatALaterCreationCausesInAScheduledEvent() {
+        EventSpec.Builder spec = createScheduledSpec("E1", 200, 1);
+        var _ = putSufficientLimit(spec);
+        region.dispatchEvent(spec);
+
+        region.dispatchEvent(createScheduledSpec("E2", 200, 1));
+        while (!RoundSchedule.isRoundDue(region.getEvent("E1"), region.nowMillis, DispatchSettings.DEFAULT)) {
+            region.advanceRound(DEVICE_COUNT);
+        }
+        region.runRound("E1");
+
+        assertThat(getExcessWatts(region.getEvent("E1").controllerState().getReturnForecast()))
+                .isPositive();
+    }
+
+    @Test
+    void dividesALimitWithAnEventBeforeItsFirstRound() {
+        EventSpec.Builder spec = createScheduledSpec("E2", 200, 1);
+        var _ = putSufficientLimit(spec);
+
+        region.deliverSpec(createScheduledSpec("E1", 200, 1));
+
+        assertThat(quoteExcessWatts(spec)).isPositive();
+    }
+
+    @Test
+    void dividesALimitWithALaterOccurrence() {
+        EventSpec.Builder spec = createScheduledSpec("E2", 200, 24);
+        var _ = putSufficientLimit(spec);
+
+        region.dispatchEvent(createDailySpec("E1"));
+
+        assertThat(quoteExcessWatts(spec)).isPositive();
+    }
+
+    @Test
+    void givesNoPartOfALimitToAnEventOfAnotherTimeOrFeederOrToACancelledOne() {
+        EventSpec.Builder spec = createScheduledSpec("E2", 200, 12);
+        var _ = putSufficientLimit(spec);
+
+        region.dispatchEvent(createScheduledSpec("earlier", 600, 1));
+        region.dispatchEvent(createScheduledSpec("later", 600, 24));
+        EventSpec.Builder elsewhere = createScheduledSpec("elsewhere", 600, 12);
+        elsewhere.getScopeBuilder().addFeeders("f1");
+        region.dispatchEvent(elsewhere);
+        EventSpec.Builder cancelled = createScheduledSpec("cancelled", 600, 12);
+        region.dispatchEvent(cancelled);
+        region.deliverSpec(cancelled.setRevision(2).setIsCancelled(true));
+
+        assertThat(quoteExcessWatts(spec)).isZero();
+    }
+
+    @Test
+    void doesNotDivideALimitBetweenAnEventAndItsOwnLaterPlan() {
+        EventSpec.Builder spec = createDailySpec("E1");
+        var _ = putSufficientLimit(spec);
+
+        region.dispatchEvent(spec);
+        region.advanceRound(DEVICE_COUNT);
+        region.runRound("E1");
+
+        assertThat(getExcessWatts(region.getEvent("E1").controllerState().getReturnForecast()))
+                .isZero();
+    }
+
+    private EventSpec.Builder createScheduledSpec(String eventId, int deviceCount, int startHour) {
+        return region.createSpec(eventId, deviceCount, 50)
+                .setStartMillis(region.nowMillis + startHour * HOUR_MILLIS)
+                .setEndMillis(region.nowMillis + (startHour + 1) * HOUR_MILLIS);
+    }
+
+    /** Returns an event with an occurrence now, and one in 24 hours. */
+    private EventSpec.Builder createDailySpec(String eventId) {
+        long secondMillis = region.nowMillis + 24 * HOUR_MILLIS;
+        return region.createSpec(eventId, 200, 50)
+                .setTotalTargetWatts(1)
+                .addSteps(EventSteps.createStep(region.nowMillis, region.nowMillis + HOUR_MILLIS, 1))
+                .addSteps(EventSteps.createStep(region.nowMillis + HOUR_MILLIS, secondMillis, 0))
+                .addSteps(EventSteps.createStep(secondMillis, secondMillis + HOUR_MILLIS, 1))
+                .setEndMillis(secondMillis + HOUR_MILLIS);
+    }
+
+    /** Sets the limit of {@code f0} to 1.5 times the rebound of {@code spec}, and returns it. */
+    private long putSufficientLimit(EventSpec.Builder spec) {
+        long limitWatts = quoteExcessWatts(spec) * 3 / 2;
+        putLimit(limitWatts);
+        assertThat(quoteExcessWatts(spec)).isZero();
+        return limitWatts;
     }
 
     private long quoteExcessWatts(EventSpec.Builder spec) {

@@ -4,11 +4,16 @@ import static io.gridshed.core.dispatch.PlannerFixture.RATED_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.protocol.message.Action;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegionTelemetryTest {
     private final PlannerFixture region = new PlannerFixture();
@@ -51,6 +56,62 @@ class RegionTelemetryTest {
         }
 
         assertThat(refreshAvailableWatts()).isCloseTo(idleWatts - 400.0 * RATED_WATTS, within(20.0 * RATED_WATTS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"end", "cancel", "gap"})
+    void countsADeviceAsAvailableOnlyOnceItHasReturned(String cause) {
+        region.enrollDevices(1000, 1);
+        region.advanceRound(1000);
+        double idleWatts = refreshAvailableWatts();
+        long endMillis = region.nowMillis + 60_000;
+        long windowMillis = 600_000;
+        EventSpec.Builder spec = region.createSpec("E1", 400, 50).setRestoreWindowMillis(windowMillis);
+        if (cause.equals("end")) {
+            spec.setEndMillis(endMillis);
+        } else if (cause.equals("gap")) {
+            long resumeMillis = endMillis + 3 * windowMillis;
+            spec.setTotalTargetWatts(1)
+                    .addSteps(EventSteps.createStep(spec.getStartMillis(), endMillis, 1))
+                    .addSteps(EventSteps.createStep(endMillis, resumeMillis, 0))
+                    .addSteps(EventSteps.createStep(resumeMillis, spec.getEndMillis(), 1));
+        }
+        region.dispatchEvent(spec);
+        advanceTo(endMillis);
+        if (cause.equals("cancel")) {
+            region.deliverSpec(spec.setRevision(2).setIsCancelled(true).setCancelRampMillis(windowMillis));
+        }
+
+        for (int quarter = 1; quarter <= 4; quarter++) {
+            advanceTo(endMillis + quarter * windowMillis / 4);
+            assertThat(refreshAvailableWatts())
+                    .as("quarter=%d", quarter)
+                    .isCloseTo(idleWatts - (4 - quarter) * 100.0 * RATED_WATTS, within(40.0 * RATED_WATTS));
+        }
+    }
+
+    @Test
+    void countsAPrecoolingDeviceAsAvailableUntilItIsCurtailed() {
+        region.enrollDevices(1000, 1);
+        region.advanceRound(1000);
+        double idleWatts = refreshAvailableWatts();
+        long startMillis = region.nowMillis + 600_000;
+        region.dispatchEvent(
+                region.createSpec("E1", 400, 50).setStartMillis(startMillis).setPrecoolMillis(600_000));
+        advanceTo(startMillis - 300_000);
+        int deviceIndex = region.getEvent("E1").assignedDevices().first();
+        assertThat(region.state.getShadows().getDesiredState(deviceIndex).action())
+                .isInstanceOf(Action.Precondition.class);
+
+        assertThat(refreshAvailableWatts()).isCloseTo(idleWatts, within(20.0 * RATED_WATTS));
+        advanceTo(startMillis + 60_000);
+        assertThat(refreshAvailableWatts()).isCloseTo(idleWatts - 400.0 * RATED_WATTS, within(20.0 * RATED_WATTS));
+    }
+
+    private void advanceTo(long timeMillis) {
+        while (region.nowMillis < timeMillis) {
+            region.advanceRound(1000);
+        }
     }
 
     private double refreshAvailableWatts() {

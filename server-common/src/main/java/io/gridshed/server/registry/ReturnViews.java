@@ -33,9 +33,13 @@ public final class ReturnViews {
 
     /** Returns null if {@code parts} is empty. */
     public static @Nullable LoadReturn sumReturns(List<LoadReturn> parts) {
+        // Each region has its own part of a feeder's limit, so the excesses add up.
         Map<String, Double> feeders = new TreeMap<>();
-        parts.forEach(part ->
-                part.feederExcessMw().forEach((feeder, excessMw) -> feeders.merge(feeder, excessMw, Math::max)));
+        parts.forEach(part -> part.feederExcessMw()
+                .forEach((feeder, excessMw) -> feeders.merge(
+                        feeder,
+                        excessMw,
+                        (firstMw, secondMw) -> toMegawatts(RegionViews.toWatts(firstMw + secondMw)))));
         return parts.isEmpty()
                 ? null
                 : new LoadReturn(
