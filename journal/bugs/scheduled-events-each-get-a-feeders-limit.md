@@ -12,4 +12,4 @@
 
 **Left.** The guard checks the new event against its own part only. If a longer window fits it into that part, it needs no confirmation, and the earlier event, whose window is fixed, shows any excess over its smaller part at its next round. An event that ends after another's hard end likewise carries the division alone.
 
-**Tests.** In `FeederShareTest`, `dividesALimitBetweenScheduledEventsByTheirTargets`, `dividesALimitWithAnEventBeforeItsFirstRound` and `dividesALimitWithALaterOccurrence` failed without the fix.
+**Tests.** In `FeederShareTest`, `dividesALimitBetweenScheduledEventsByTheirTargets`, `dividesALimitWithAnEventBeforeItsFirstRound` and `dividesALimitWithALaterOccurrence` failed without the fix. `quotesTheExcessThatAnEarlierEndCausesInAnotherEvent` is expected to fail.

@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The region has five equal feeders. The limit of {@code f0} is so low that its excess is nearly its rebound. */
 class FeederShareTest {
@@ -112,6 +113,21 @@ class FeederShareTest {
 
         assertThat(getExcessWatts(region.getEvent("E1").controllerState().getReturnForecast()))
                 .isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A quote omits the excess that it causes in another event",
+            withExceptions = AssertionError.class)
+    void quotesTheExcessThatAnEarlierEndCausesInAnotherEvent() {
+        EventSpec.Builder other = createScheduledSpec("E1", 200, 1);
+        var _ = putSufficientLimit(other);
+        region.dispatchEvent(other);
+
+        EventSpec.Builder spec = createScheduledSpec("E2", 200, 1);
+        spec.setEndMillis(spec.getEndMillis() - 60_000);
+
+        assertThat(quoteExcessWatts(spec)).isPositive();
     }
 
     @Test
