@@ -401,6 +401,26 @@ class PremisesMetersTest {
     }
 
     @Test
+    void revivesNoSupersededExportByACorrectedImportAlone() throws IOException {
+        registerMeters("revived,revived,a");
+        String header = "meter_id,interval_start,interval_seconds,wh,direction,revision\n";
+        cluster.runForJson(
+                "readings import",
+                writeFile(header
+                        + "revived,@0,900,5000,export,1\nrevived,@0,900,1000,net,2\n"
+                        + "revived,@1,900,5000,export,1\nrevived,@1,900,1000,net,2\nrevived,@2,900,1000,net,2\n"));
+
+        var output = cluster.runCli(
+                "readings correct --reason misread",
+                writeFile(header
+                        + "revived,@0,900,700,import,0\nrevived,@1,900,700,import,0\nrevived,@1,900,100,export,0\n"
+                        + "revived,@2,900,700,import,0\n"));
+
+        assertThat(listNetValues("revived")).containsExactly(1000, 600, 700);
+        assertThat(output.out()).contains("line 2", "Send its export too");
+    }
+
+    @Test
     void readsAnEmptyImportAsZeroOnlyBesideANonzeroExport() throws IOException {
         registerMeters("solar,solar,a");
 

@@ -3,6 +3,7 @@ package io.gridshed.core.premises;
 import io.gridshed.core.premises.SeriesValues.Effect;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The three channels of one register of a meter, in the same range. The net channel counts where it outranks both others. */
 public record RegisterValues(SeriesValues imported, SeriesValues exported, SeriesValues net) {
@@ -89,6 +90,13 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
     public boolean hasNetEnergy(long startInterval, long endInterval) {
         return streamOffsets(startInterval, endInterval)
                 .anyMatch(offset -> isNetCounted(offset) && net.hasEnergy(offset));
+    }
+
+    /** Returns the intervals of the range in which net energy counts instead of a nonzero export. */
+    public LongStream streamSupersededExports(long startInterval, long endInterval) {
+        return streamOffsets(startInterval, endInterval)
+                .filter(offset -> isNetCounted(offset) && exported.hasEnergy(offset) && exported.wattHours[offset] != 0)
+                .mapToLong(offset -> net.firstInterval + offset);
     }
 
     private IntStream streamOffsets(long startInterval, long endInterval) {

@@ -7,6 +7,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.premises.Channel;
@@ -222,7 +224,7 @@ final class PremisesComparison {
                         batch.getIsCorrection() ? null : new RevisionCheck(whole, getRegister.apply(whole), grid);
                 List<SeriesChunk> parts = new ArrayList<>();
                 if (revisions == null) {
-                    parts.addAll(removeErasingExports(meter, whole, getRegister));
+                    parts.addAll(removeOneSidedCorrections(meter, whole, getRegister.apply(whole)));
                 } else {
                     addStorableParts(meter, whole, revisions, parts);
                 }
@@ -244,23 +246,41 @@ final class PremisesComparison {
         }
     }
 
-    /** Rejects the corrected exports that would replace net energy. An import of the same correction has already replaced it. */
-    private List<SeriesChunk> removeErasingExports(
-            MeterReadings meter, SeriesChunk chunk, Function<SeriesChunk, RegisterValues> getRegister) {
-        if (Channel.fromSeriesCode(chunk.getSeriesCode()) != Channel.EXPORT) {
-            return List.of(chunk);
-        }
-        RegisterValues register = getRegister.apply(chunk);
-        List<SeriesChunk> parts = new ArrayList<>();
-        addStorableParts(
-                meter,
-                chunk,
+    /** Rejects the corrections of one direction that would replace net energy, and so bring back a superseded value of the other. */
+    private List<SeriesChunk> removeOneSidedCorrections(
+            MeterReadings meter, SeriesChunk chunk, RegisterValues register) {
+        TimeCheck check = switch (Channel.fromSeriesCode(chunk.getSeriesCode())) {
+            case NET -> (_, _) -> null;
+            // An import of the same correction has already replaced the net energy.
+            case EXPORT ->
                 (startMillis, endMillis) ->
                         register.hasNetEnergy(grid.getInterval(startMillis), grid.getInterval(endMillis))
                                 ? "has net energy, which an export alone cannot correct. Send its import too"
-                                : null,
-                parts);
+                                : null;
+            case IMPORT -> {
+                RangeSet<Long> exportIntervals =
+                        findIntervals(meter, Channel.EXPORT.getSeriesCode(chunk.getSeriesCode() / Channel.COUNT));
+                yield (startMillis, endMillis) ->
+                        register.streamSupersededExports(grid.getInterval(startMillis), grid.getInterval(endMillis))
+                                        .allMatch(exportIntervals::contains)
+                                ? null
+                                : "has net energy that superseded an export. Send its export too";
+            }
+        };
+        List<SeriesChunk> parts = new ArrayList<>();
+        addStorableParts(meter, chunk, check, parts);
         return parts;
+    }
+
+    private RangeSet<Long> findIntervals(MeterReadings meter, int seriesCode) {
+        RangeSet<Long> intervals = TreeRangeSet.create();
+        for (SeriesChunk chunk : meter.getChunksList()) {
+            if (chunk.getSeriesCode() == seriesCode) {
+                long firstInterval = openChunk(chunk);
+                intervals.add(Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount()));
+            }
+        }
+        return intervals;
     }
 
     /** Appends to {@code readings}, and returns whether any value counts in its series. One that does not count now never will. */
