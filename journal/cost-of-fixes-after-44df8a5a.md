@@ -2,6 +2,23 @@
 
 Each bug's entry has its own cost. These runs compare whole versions alternately, on an otherwise idle AMD EPYC virtual machine with 32 cores. No run had a violation.
 
+## A reconnect storm of 5M devices
+
+`./gridshed scenario run scenarios/reconnect-storm.yaml --output DIR`:
+
+| Three runs, in order | 44df8a5a | 9fc0a633 |
+|---|---|---|
+| Dispatch in the storm, p95 of the worst region, s | 4.44, 3.28, 3.81 | **5.27, 5.05, 6.77** |
+| Its first command, s | 0.88, 0.72, 0.88 | **0.96, 1.04, 1.11** |
+| Servers' cores in the 8 s before it | 11.1, 10.5, 10.8 | **11.6, 13.7, 14.5** |
+| Cancel in the storm, p95 of the worst region, s | 3.63, 3.24, 3.06 | 3.28, 3.19, 3.25 |
+| 1,047M readings of backlog are durable, s | 46, 44, 49 | **57, 58, 59** |
+| From a device's return to its backlog's commit, p95, s | 7.0, 8.3, 8.2 | **13.9, 12.5, 15.7** |
+| CPU of the whole run, s | 7,436, 6,927, 6,938 | 7,056, 6,921, 7,362 |
+| The host's delay of the virtual CPUs, s | 102, 17, 32 | 10, 4, 20 |
+
+The backlog takes a quarter longer, and a dispatch in the storm 0.8 to 3 s longer. We suspect the [admission limit](readings-backpressure.md), which defers uploads during the election, and did not isolate it.
+
 ## 5M devices at 5bce6d5b
 
 `benchmarks/time_breakdown.py ./gridshed DIR`, which is [`peak-event` with a hold of 70 s](where-the-time-goes.md):

@@ -85,3 +85,35 @@ But on the slow links above, with the second variant, the cancel's p95 rose from
 
 After an overload of 10 s, an uncurtailed device repeats little more than its keepalives until its next reply. At 600,000 devices, the slowest return from an unnoticed outage took 94 s or more, instead of 60 s.
 An MQTT device whose sync was late waits 25 to 31 s for the next. A simulator loop that is behind leaves datagrams in its sockets, and `socket_drop_count` shows any that overflow; there were none.
+
+## The runs at full size
+
+All ran at afe9ece3 on one 32-core machine, beside other work at a lower priority that raised the load average to between 50 and 165. Times are the worst region's p95.
+
+| Scenario | Devices | Dispatch, s | Cancel, s | Violations |
+|---|---|---|---|---|
+| `cancel-race` | 5M | 2.3; its amends 3.5 to 4.5 | 3.7 | 0 |
+| `split-leadership` | 5M | 7.0 | 31.7, which includes the scenario's partition | 0 |
+| `zone-loss` | 2M | 3.0 | 2.0 | 0 |
+| `reconnect-storm` | 5M | 4.6 | 13.4 | **80 of P4** |
+| The same on an idle machine, at 9fc0a633, [three times](cost-of-fixes-after-44df8a5a.md#a-reconnect-storm-of-5m-devices) | 5M | 5.3, 5.1, 6.8 | 3.3, 3.2, 3.3 | 0 |
+
+### The 80 violations
+
+We read the records of five. Each was curtailed, had returned from a silent outage within 9 s of the cancel, and was in the region that had just lost its leader. Each was sent one to eight pushes, of which it applied none,
+as after a lost mapping. Its first sync left within 0.4 s, and none was answered for 60 s. Its simulator lagged by under 1 s in all rows but one, so the checker is right, and the violations are the product's.
+
+That region's two nodes used 1.0 to 1.3 cores each for a minute, against 2.5 for the other region's storm in the same run. We first suspected the budget, which paces requests while pushes wait and might have collapsed on unanswered pushes.
+`simulate-capacity cancel-in-storm`, with 1,425,000 devices, three nodes and links of 600,000 packets a second, does not support that:
+
+| `shard_cores` | `scale` | Cancel p95, s | From a curtailed device's return to its state: p95; slowest, s |
+|---|---|---|---|
+| 2 | 100 | 2.4 | 2.3; 9.2 |
+| 1 | 100 | 3.7 | 6.8; 30 |
+| 0.7 | 200 | 4.7 | 15; 35 |
+| 0.5 | 200 | 11.2 | 35; **62** |
+| 0.5, with firmware that backs off to 10 s after three failures unless it is curtailed | 200 | 12.5 | 45; **never** |
+
+The fourth row resembles the run. There, the returning devices send 680,000 datagrams a second, reading them takes most of the shards' time, and the kernel drops half, whatever their class. No order of service can help then.
+The firmware's backoff made it worse, and raised the slowest return of `uneven-storm` from 22 to 76 s, so it was not kept. Half a core per node barely carries that region's idle load on two nodes.
+We infer that the shards, whose nice value is above the simulator's, got too little of the shared machine; the run recorded no scheduling delays. `CapacityExperimentTest` has the case as an expected failure.

@@ -17,6 +17,7 @@ public enum CapacityExperiment {
     QUIET,
     STORM_BURST,
     UNEVEN_STORM,
+    CANCEL_IN_STORM,
     POWER_LOSS,
     FEEDER_OUTAGE,
     DISPATCH_AFTER_LOSS,
@@ -54,6 +55,7 @@ public enum CapacityExperiment {
             case QUIET -> runQuiet(run);
             case STORM_BURST -> runStormBurst(run);
             case UNEVEN_STORM -> runUnevenStorm(run);
+            case CANCEL_IN_STORM -> runCancelInStorm(run);
             case POWER_LOSS -> runPowerLoss(run);
             case FEEDER_OUTAGE -> runFeederOutage(run);
             case DISPATCH_AFTER_LOSS -> runDispatchAfterLoss(run, /* gapSeconds= */ 0);
@@ -114,6 +116,26 @@ public enum CapacityExperiment {
         cell.runFor(10);
         run.measureCancel(CANCEL_COMMIT_SECONDS, 90);
         run.recordReconnects(storm, startMillis, handshakeCount);
+    }
+
+    /** Many routers have forgotten their mappings, so only a device's own sync can deliver its release. */
+    private static void runCancelInStorm(ExperimentRun run) {
+        ModelCell cell = run.cell;
+        run.measureRound("event", 0.3, ROUND_COMMIT_SECONDS, 30);
+        List<ModelHome> storm = disconnectHomes(cell, 0.64, /* addsBacklog= */ true);
+        cell.runFor(60);
+        long startMillis = cell.getNowMillis();
+        long handshakeCount = cell.handshakeCount;
+        run.scheduleReconnects(storm, 0, 30);
+        cell.runFor(10);
+        cell.cutLeaderPower();
+        run.measureCancel(ModelCell.ELECTION_SECONDS + CANCEL_COMMIT_SECONDS, 110);
+        run.recordReconnects(storm, startMillis, handshakeCount);
+        run.recordDelays(
+                "curtailed_return_to_state",
+                storm.stream().filter(run::wasCurtailed).toList(),
+                home -> home.linkUpMillis,
+                home -> home.syncedMillis);
     }
 
     /** The cancel's times count from the return of power. */

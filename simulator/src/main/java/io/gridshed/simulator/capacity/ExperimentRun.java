@@ -54,6 +54,10 @@ final class ExperimentRun {
         measureCommand(name, added, () -> cell.log.curtailDevices(added), commitSeconds, seconds);
     }
 
+    boolean wasCurtailed(ModelHome home) {
+        return curtailedIndexes.contains(home.deviceIndex);
+    }
+
     void measureCancel(double commitSeconds, double seconds) {
         measureCommand("cancel", curtailedIndexes, cell.log::cancelEvent, commitSeconds, seconds);
     }

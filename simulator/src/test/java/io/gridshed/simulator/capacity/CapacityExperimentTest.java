@@ -108,6 +108,19 @@ class CapacityExperimentTest {
     }
 
     @Test
+    void releasesReturningDevicesWhileTheLeaderIsLost() {
+        assertThat(runCancelInStorm(1).get("curtailed_return_to_state_max_s")).isLessThan(60);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The returning devices send more than the nodes can read",
+            withExceptions = AssertionError.class)
+    void releasesReturningDevicesOnStarvedNodes() {
+        assertThat(runCancelInStorm(0.4).get("curtailed_return_to_state_max_s")).isLessThan(60);
+    }
+
+    @Test
     void repeatsExactly() {
         Map<String, Integer> overrides = Map.of("device_count", 10_000, "node_count", 3);
 
@@ -120,6 +133,12 @@ class CapacityExperimentTest {
     void namesAnUnknownParameter() {
         assertThatThrownBy(() -> CapacityParameters.parseOverrides(Map.of("nodes", 3)))
                 .hasMessageContainingAll("key=nodes", "node_count");
+    }
+
+    private static Map<String, Double> runCancelInStorm(double shardCores) {
+        return runExperiment(
+                CapacityExperiment.CANCEL_IN_STORM,
+                Map.of("device_count", 1_425_000, "scale", 500, "node_count", 3, "shard_cores", shardCores));
     }
 
     private static Map<String, Double> runExperiment(CapacityExperiment experiment, Map<String, ?> overrides) {
