@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { localizeMessage } from "../../main/resources/console/scripts/core/api-messages.js";
-import { formatSum } from "../../main/resources/console/scripts/core/format.js";
+import { formatScope, formatSum } from "../../main/resources/console/scripts/core/format.js";
 import { TimeZone } from "../../main/resources/console/scripts/core/time-zone.js";
 import { formatCsvLine } from "../../main/resources/console/scripts/model/result-rows.js";
 
@@ -54,3 +54,10 @@ for (const [message, expected] of /** @type {const} */ ([
     assert.equal(localizeMessage(message, new TimeZone("America/Chicago")), expected);
   });
 }
+
+test("names the whole fleet before the regions that an event lacks", () => {
+  assert.equal(
+    formatScope({ scope: {}, locally_cancelled_regions: ["south"] }),
+    "Whole fleet · Region south cancelled locally",
+  );
+});

@@ -111,16 +111,19 @@ export function formatScope(
 ) {
   /** @type {(noun: string, names?: string[]) => string} */
   const formatFilter = (noun, names) => formatNames(noun, names, undefined, maxNameCount);
-  const parts = [
+  const filters = [
     formatFilter("region", scope.regions),
     formatFilter("substation", scope.substations),
     formatFilter("feeder", scope.feeders),
     formatFilter("program", scope.programs),
     formatFilter("type", scope.device_types?.map(formatConstant)),
+  ];
+  const parts = [
+    filters.filter(Boolean).join(" · ") || "Whole fleet",
     leftOut.length > 0 && `${formatFilter("region", leftOut)} left out`,
     cancelled.length > 0 && `${formatFilter("region", cancelled)} cancelled locally`,
   ];
-  return parts.filter(Boolean).join(" · ") || "Whole fleet";
+  return parts.filter(Boolean).join(" · ");
 }
 
 /** @param {Api.Exemption} exemption */

@@ -1,15 +1,20 @@
 /** @file Collects, confirms and sends an amendment. It holds only the fields that the operator changed. */
 
 import { ApiError, encodePath } from "../core/api.js";
-import { formatTarget, sumValues } from "../core/format.js";
 import { checkStart, getRampInStartMillis } from "../model/event-schedule.js";
-import { findPeakMw, findTargetStep, parseSteps } from "../model/event-steps.js";
+import { findTargetStep, parseSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
-import { renderCallout, renderResource } from "../views/components.js";
+import { renderResource } from "../views/components.js";
 import { renderStepsField } from "../views/event-steps.js";
 import { MAX_DURATION_MINUTES, renderField, TARGET_INPUT, TIME_INPUT, WINDOW_INPUT } from "../views/forms.js";
 import { openFormDialog } from "./dialog.js";
-import { createAmendPreview, renderAmendSummary, renderApprovalWarning, renderRequestFields } from "./event-review.js";
+import {
+  createAmendPreview,
+  renderAmendSummary,
+  renderApprovalWarning,
+  renderRegionWarnings,
+  renderRequestFields,
+} from "./event-review.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
@@ -190,39 +195,11 @@ async function createChange(context, resource, status, request) {
  * @param {Resource<Api.AmendPreview>} preview
  */
 function renderAmendment(context, status, request, preview) {
-  const unreachableRegions = status.unreachable_regions.join(", ");
   const { value, error } = preview;
   return [
     value && !error
       ? [renderAmendSummary(context, value, status.event, status), renderApprovalWarning(value.approval_total_mw)]
       : renderRequestFields(request, context.getEventTimeZone(status.event), error),
-    renderClosedRegions(context, status, value?.event),
-    unreachableRegions &&
-      renderCallout(
-        "critical",
-        `The change stays pending in ${unreachableRegions}, whose homes are unknown. If the event ends there first, the change never takes effect there.`,
-      ),
+    renderRegionWarnings(context, status, value?.event),
   ];
-}
-
-/**
- * @param {Context} context
- * @param {Api.EventStatus} status
- * @param {Api.EventSummary | undefined} amended
- */
-function renderClosedRegions(context, status, amended) {
-  const closedRegions = listClosedRegions(status);
-  const openShares = Object.entries(amended?.shares_mw ?? {}).filter(([region]) => !closedRegions.includes(region));
-  const openMw = amended?.target_mw
-    ? (sumValues(openShares, ([, shareMw]) => shareMw) * findPeakMw(amended, context.getNowMillis())) /
-      amended.target_mw
-    : undefined;
-  return (
-    closedRegions.length > 0 &&
-    renderCallout(
-      "critical",
-      `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share.` +
-        (openMw === undefined ? "" : ` The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.`),
-    )
-  );
 }

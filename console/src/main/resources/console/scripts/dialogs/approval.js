@@ -4,7 +4,7 @@ import { encodePath } from "../core/api.js";
 import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
 import { formatTarget } from "../core/format.js";
-import { renderCallout } from "../views/components.js";
+import { renderCallout, renderResource } from "../views/components.js";
 import { renderField, TEXT_INPUT } from "../views/forms.js";
 import { openChangeDialog } from "./dialog.js";
 import {
@@ -12,6 +12,7 @@ import {
   createEventPreview,
   renderAmendSummary,
   renderPreviewSummary,
+  renderRegionWarnings,
   renderRequestFields,
 } from "./event-review.js";
 
@@ -57,7 +58,7 @@ export function openApproveDialog(context, approval) {
     ],
     confirmLabel: isOverride ? "Override and dispatch" : "Approve and dispatch",
     subject: `Approval for ${approval.event_id}`,
-    resource: review.preview,
+    resource: review.resource,
     onRefused: async (error) => {
       // Only the center knows whether the author signed in as the approver did.
       needsReason ||= error?.message.includes("override reason") === true;
@@ -82,7 +83,7 @@ export function openRejectDialog(context, approval) {
   openChangeDialog(context, {
     title: `Reject the request for ${approval.event_id}?`,
     renderDetails: () => review.renderReview(approval),
-    resource: review.preview,
+    resource: review.resource,
     confirmLabel: "Reject request",
     subject: `Rejection for ${approval.event_id}`,
     createRequest: () => ({ method: "POST", path: encodePath`v1/approvals/${approval.approval_id}/reject` }),
@@ -100,6 +101,7 @@ function createReview(context, { event_id: eventId, creation, amendment = {} }) 
   const amendPreview = createAmendPreview(context, eventId, amendment);
   const preview = eventPreview ?? amendPreview;
   const request = creation ?? amendment;
+  const liveEvent = creation ? undefined : context.monitor.getEvent(eventId);
   /** @param {Api.EventSummary | undefined} present */
   const renderPreview = (present) => {
     if (eventPreview?.value && !preview.error) {
@@ -111,7 +113,7 @@ function createReview(context, { event_id: eventId, creation, amendment = {} }) 
       ];
     }
     return amendPreview.value && present && !preview.error
-      ? renderAmendSummary(context, amendPreview.value, present, context.monitor.findStatus(eventId))
+      ? renderAmendSummary(context, amendPreview.value, present, liveEvent?.value?.status)
       : renderRequestFields(request, context.timeZone, preview.error);
   };
   /** @param {Api.Approval} approval */
@@ -123,6 +125,8 @@ function createReview(context, { event_id: eventId, creation, amendment = {} }) 
       request.confirm && " Its author has confirmed any warning.",
     ),
     renderPreview(approval.present_event),
+    liveEvent &&
+      renderResource(liveEvent, ({ status }) => renderRegionWarnings(context, status, amendPreview.value?.event)),
   ];
-  return { preview, renderReview };
+  return { resource: { refreshValue: () => [preview.refreshValue(), liveEvent?.refreshValue()] }, renderReview };
 }

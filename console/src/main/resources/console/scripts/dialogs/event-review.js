@@ -11,8 +11,10 @@ import {
   formatQuantity,
   formatScope,
   formatTarget,
+  sumValues,
 } from "../core/format.js";
 import { findPeakMw, listRemainingSteps } from "../model/event-steps.js";
+import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderProperties } from "../views/components.js";
 import { listShapeRows } from "../views/event-shape.js";
 import { renderSteps } from "../views/event-steps.js";
@@ -137,6 +139,47 @@ export function renderAmendSummary(context, preview, present, status) {
     renderTerms(context, event, present),
     renderShortfall(preview.shortfall_mw),
   ];
+}
+
+/**
+ * Names the regions in which an amendment would not take effect.
+ *
+ * @param {Context} context
+ * @param {Api.EventStatus} status
+ * @param {Api.EventSummary | undefined} amended absent without a preview
+ */
+export function renderRegionWarnings(context, status, amended) {
+  const unreachableRegions = status.unreachable_regions.join(", ");
+  return [
+    renderClosedRegions(context, status, amended),
+    unreachableRegions &&
+      renderCallout(
+        "critical",
+        `The change stays pending in ${unreachableRegions}, whose homes are unknown. If the event ends there first, the change never takes effect there.`,
+      ),
+  ];
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.EventStatus} status
+ * @param {Api.EventSummary | undefined} amended
+ */
+function renderClosedRegions(context, status, amended) {
+  const closedRegions = listClosedRegions(status);
+  const openShares = Object.entries(amended?.shares_mw ?? {}).filter(([region]) => !closedRegions.includes(region));
+  const openMw = amended?.target_mw
+    ? (sumValues(openShares, ([, shareMw]) => shareMw) * findPeakMw(amended, context.getNowMillis())) /
+      amended.target_mw
+    : undefined;
+  return (
+    closedRegions.length > 0 &&
+    renderCallout(
+      "critical",
+      `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share.` +
+        (openMw === undefined ? "" : ` The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.`),
+    )
+  );
 }
 
 /** @param {number | undefined} totalMw absent if the request needs no approval */

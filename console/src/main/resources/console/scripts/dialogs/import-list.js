@@ -2,7 +2,7 @@
 
 import { html } from "../core/dom.js";
 import { formatNumber } from "../core/format.js";
-import { LIVE_INTERVAL_MILLIS } from "../core/resource.js";
+import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { renderCallout, renderProperties } from "../views/components.js";
 import { renderField, renderSelect } from "../views/forms.js";
 import { countUnprotectedLines, renderAmbiguousLines, renderUnprotectedLines } from "../views/import-warning.js";
@@ -85,6 +85,8 @@ async function copyFile(file, dialog) {
  */
 function openReview(context, path, file, check, onBack) {
   const idempotencyKey = crypto.randomUUID();
+  /** @type {() => Promise<Api.ExemptionImportReport>} */
+  const sendImport = () => context.api.sendFile(path, file, idempotencyKey);
   openFormDialog(context, {
     title: `Import ${file.name}?`,
     submitLabel: "Import",
@@ -100,15 +102,14 @@ function openReview(context, path, file, check, onBack) {
         renderAmbiguousLines(check),
       ),
     onSubmit: async () => {
-      /** @type {Api.ExemptionImportReport} */
-      const report = await context.api.sendFile(path, file, idempotencyKey);
+      const report = await sendImport();
       if (report.outcome !== "acknowledged" && report.outcome !== "pending") {
         throw new Error(report.detail ?? "The import is incomplete. Import the file again.");
       }
       if (countUnprotectedLines(report) > 0) {
         context.importWarnings.add({ fileName: file.name, report });
       }
-      showOutcome(context, file.name, report, report.outcome === "pending" ? report.pending_regions : undefined);
+      showOutcome(context, file.name, report, sendImport);
       context.refreshData(true);
       return undefined;
     },
@@ -116,33 +117,47 @@ function openReview(context, path, file, check, onBack) {
 }
 
 /**
- * Shows the notice, and follows `pendingRegions` until each has confirmed every change of the registry.
+ * Shows the notice, and replays a pending import, since only the center knows whether all its equipment is released.
  *
  * @param {Context} context
  * @param {string} fileName
  * @param {Api.ExemptionImportReport} report
- * @param {string[] | undefined} pendingRegions absent if the import is acknowledged
+ * @param {() => Promise<Api.ExemptionImportReport>} replayImport changes nothing, as the import is complete under its key
  */
-function showOutcome(context, fileName, report, pendingRegions) {
+function showOutcome(context, fileName, report, replayImport) {
   const lineCount = countUnprotectedLines(report);
   const warningText =
     lineCount > 0
       ? ` Lines that name nobody enrolled or have expired: ${formatNumber(lineCount)}. The Exemptions page lists them.`
       : "";
-  const updateNotice = async () => {
-    const { regions } = await context.monitor.health.fetchCurrentValue();
-    const remaining = (pendingRegions ?? []).filter(
-      (name) =>
-        !regions.some((item) => item.region === name && item.state === "ready" && item.pending_change_count === 0),
+  let shown = report;
+  const showNotice = () => {
+    const isAcknowledged = shown.outcome === "acknowledged";
+    context.showNotice(
+      isAcknowledged && !warningText ? "good" : "warning",
+      `Import of ${fileName}: ${describeOutcome(shown)}${warningText}`,
+      isAcknowledged ? undefined : updater,
     );
-    if (remaining.length < (pendingRegions?.length ?? 0) && context.notice?.updater === updater) {
-      showOutcome(context, fileName, report, remaining.length > 0 ? remaining : undefined);
+  };
+  const updateNotice = async () => {
+    // The center answers a replay only after its timeout while a pending region is cut off.
+    const cutOffRegions = await context.monitor.fetchCutOffRegions();
+    if (shown.pending_regions.length > 0 && shown.pending_regions.every((name) => cutOffRegions.includes(name))) {
+      return;
+    }
+    const replay = await replayImport();
+    if (replay.outcome && describeOutcome(replay) !== describeOutcome(shown) && context.notice?.updater === updater) {
+      shown = replay;
+      showNotice();
       context.refreshData(true);
     }
   };
-  /** @type {import("../core/context.js").Refreshable | undefined} */
-  const updater = pendingRegions && context.createResource(updateNotice, LIVE_INTERVAL_MILLIS);
-  const outcome = pendingRegions ? `pending in ${pendingRegions.join(", ")}. Delivery continues` : "acknowledged";
-  const tone = pendingRegions || warningText ? "warning" : "good";
-  context.showNotice(tone, `Import of ${fileName}: ${outcome}.${warningText}`, updater);
+  /** @type {import("../core/context.js").Refreshable} */
+  const updater = context.createResource(updateNotice, SLOW_INTERVAL_MILLIS);
+  showNotice();
+}
+
+/** @param {Api.ExemptionImportReport} report */
+function describeOutcome({ outcome, pending_regions: regions }) {
+  return outcome === "pending" ? `pending in ${regions.join(", ")}. Delivery continues.` : `${outcome}.`;
 }

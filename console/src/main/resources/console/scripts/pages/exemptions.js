@@ -96,16 +96,21 @@ export function renderExemptionTable(context, exemptions, hasSubjects, { search,
 /**
  * @param {Context} context
  * @param {Api.Exemption} exemption
+ * @param {boolean} hasOutcome false in a device's status, which does not report whether equipment is released
  */
 function renderExemptionState(
   { monitor },
   { pending_regions: regions, event_id: eventId, covers_no_device: coversNoDevice },
+  hasOutcome,
 ) {
   if (coversNoDevice) {
     return renderBadge("warning", "Nobody enrolled");
   }
   if (eventId && monitor.unfinishedEvents.value?.every((event) => event.event_id !== eventId)) {
     return renderBadge("neutral", "Event not running");
+  }
+  if (!hasOutcome) {
+    return renderBadge("neutral", "Stored in the region");
   }
   return regions ? renderBadge("warning", `Pending in ${regions.join(", ")}`) : renderBadge("good", "In force");
 }
@@ -120,7 +125,7 @@ function renderExemptionState(
 function renderExemptions(context, exemptions, hasSubjects, timeZone, search) {
   return renderTable("Exemptions", exemptions, [
     ["ID", ({ exemption_id: id }) => renderLink(html.code(id), "audit", { search: id })],
-    ["State", (item) => renderExemptionState(context, item)],
+    ["State", (item) => renderExemptionState(context, item, hasSubjects)],
     ["Kind", (item) => formatConstant(item.kind) + (item.event_id ? ` of ${item.event_id}` : "")],
     hasSubjects && ["Covers", (item) => renderSubjectLinks(item, search), "wrap"],
     context.hasPermission("read_exemption_reasons") && ["Reason", (item) => item.reason, "wrap"],

@@ -227,6 +227,23 @@ class ApprovalTest {
                 .contains("gridshed_center_approvals_overridden 1.0");
     }
 
+    @Test
+    void warnsTheApproverOfAnAmendThatStaysPendingInARegion() throws Exception {
+        cluster.runForJson(
+                formatCreation("unreachable", 5), "--start", Instant.now().plus(Duration.ofDays(3)));
+        holdRequest("event amend unreachable --confirm --target-mw 11");
+        cluster.stopSite("north");
+        try (var browser = new Chromium();
+                ConsoleTab tab =
+                        browser.openTab(center.getOperatorUri() + "/").signIn(Files.readString(approverToken))) {
+            tab.clickButton("Approve");
+            tab.awaitText("dialog", "The change stays pending in north");
+        } finally {
+            cluster.startSite("north");
+            cluster.awaitRegions();
+        }
+    }
+
     private void restartCenter(ClusterConfig config) throws IOException {
         cluster.stopSite("center");
         cluster.directory.writeConfig(config);

@@ -77,6 +77,32 @@ class ConsoleRecordsTest extends ConsoleFixture {
             forecast.awaitText("h2:has-text('Capacity')", "computed");
             forecast.saveScreenshot("forecast-recovered");
         }
+        tab.openPage("device?device=" + findDevice("south").deviceId());
+        tab.awaitText("tr:has-text('oxygen')", "Stored in the region");
+    }
+
+    /** The region is ready and has every change, as it is while a vendor has yet to release equipment. */
+    @Test
+    void keepsTheNoticeOfAnImportPendingUntilAReplayIsAcknowledged() throws IOException {
+        List<String> keys = new ArrayList<>();
+        tab.page.route(url -> url.contains("exemption-imports") && !url.contains("dry_run"), route -> {
+            keys.add(route.request().headers().get("idempotency-key"));
+            if (keys.size() > 2) {
+                route.resume();
+                return;
+            }
+            String report = """
+                    {"outcome":"pending","pending_regions":["%s"],"unenrolled_lines":[],"expired_lines":[]}
+                    """.formatted(keys.size() == 1 ? "north" : "south");
+            route.fulfill(new Route.FulfillOptions().setBody(report));
+        });
+        openImportDialog(writeFile("equipment.csv", "home_id,reason\nP-2,oxygen\n"));
+        tab.clickButton("Review");
+        tab.clickButton("Import");
+
+        tab.awaitText(".notice .warning", "Import of equipment.csv: pending in south");
+        tab.awaitText(".notice", "Import of equipment.csv: acknowledged");
+        assertThat(keys).hasSize(3).containsOnly(keys.getFirst());
     }
 
     @Test
