@@ -79,13 +79,13 @@ final class Eligibility {
                 data.devices.filterByFlag(DeviceField.IS_OPTED_OUT_LOCALLY, devices, /* isSet= */ true));
     }
 
-    /** Returns a new bitmap of those {@code devices} that have the group name of an owned, restricted device with an ambiguous group. */
+    /**
+     * Returns a new bitmap of those {@code devices} that have the group name of a restricted device with an ambiguous group. One that the
+     * region does not own counts as restricted, since the region is not told of all its restrictions.
+     */
     static RoaringBitmap findAmbiguityExclusions(RegionData data, String eventId, RoaringBitmap devices) {
         VendorGroups groups = data.registry.getVendorGroups();
-        RoaringBitmap ambiguous = data.devices.filterByFlag(
-                DeviceField.IS_OWNED,
-                groups.filterAmbiguousDevices(groups.findDevicesWithSameGroupName(devices)),
-                /* isSet= */ true);
+        RoaringBitmap ambiguous = groups.filterAmbiguousDevices(groups.findDevicesWithSameGroupName(devices));
         return RoaringBitmap.and(
                 devices, groups.findDevicesWithSameGroupName(findRestrictedDevices(data, eventId, ambiguous)));
     }

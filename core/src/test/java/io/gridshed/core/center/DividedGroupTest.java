@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,6 +90,44 @@ class DividedGroupTest {
         assertThat(isCommandable("d0")).isFalse();
 
         removeRestriction();
+
+        assertThat(isCommandable("d0")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "'', false", "south, true", "south, false"})
+    void excludesAGroupOfTheSameNameAfterAnExemptDeviceHasLeftTheRegion(String destination, boolean isExemptBefore) {
+        center.formatVersion = 5;
+        importDevice("d0", "north", "acme", "g");
+        importDevice("d1", "north", "bolt", "g");
+        center.deliverAllItems();
+        center.formatVersion = CenterState.FORMAT.currentVersion();
+        importDevice("d2", "north", "acme", "");
+        center.deliverAllItems();
+        assertThat(isCommandable("d0")).isTrue();
+        var exemption = OperatorRequest.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("r1")
+                        .setAcceptsUnenrolled(true)
+                        .addDeviceIds("d1"));
+        if (isExemptBefore) {
+            center.submitRequest(exemption);
+        }
+        releaseDevice("d1", destination);
+        center.deliverAllItems();
+        if (!isExemptBefore) {
+            center.submitRequest(exemption);
+            center.deliverAllItems();
+        }
+        assertThat(isCommandable("d0")).isFalse();
+        center.archiveCenter();
+        center.restoreCenter();
+        center.rebuildCell("north");
+        center.deliverAllItems();
+        assertThat(isCommandable("d0")).isFalse();
+
+        importDevice("d1", "south", "bolt", "");
+        center.deliverAllItems();
 
         assertThat(isCommandable("d0")).isTrue();
     }

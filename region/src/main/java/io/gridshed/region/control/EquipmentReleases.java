@@ -132,7 +132,7 @@ public record EquipmentReleases(
                         Bitmaps.filterBitmap(dependent, deviceIndex -> !isCurtailedWithoutDevice(group, deviceIndex)));
             }
         });
-        RoaringBitmap ambiguous = groups.filterAmbiguousDevices(Bitmaps.filterBitmap(devices, registry::isOwned));
+        RoaringBitmap ambiguous = groups.filterAmbiguousDevices(devices);
         groups.groupRecipients(groups.findDevicesWithSameGroupName(ambiguous)).forEach((group, recipients) -> {
             RoaringBitmap dependent = Bitmaps.filterBitmap(
                     RoaringBitmap.and(ambiguous, groups.findDevicesWithSameGroupName(recipients)),

@@ -146,6 +146,10 @@ class EquipmentReleasesTest {
                 .setExpiryEnforcer(ExpiryEnforcer.VENDOR.ordinal());
         applyChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
         assertThat(isUnreleased("other", 1)).isEqualTo(hasAmbiguousGroup);
+        applyChange(RegistryChange.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("other").setDestinationRegion("south")));
+        assertThat(isUnreleased("other", 1)).isEqualTo(hasAmbiguousGroup);
 
         addExemption(Restriction.newBuilder().addDeviceIds("charger"));
         confirmCommand();
