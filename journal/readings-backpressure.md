@@ -42,7 +42,7 @@ Before, no device got another acknowledgement after a stall of 90 s or more. A b
 
 - With a least limit of 4 KiB, each node sent that much again after every timeout. The stall of 900 s left 1.7 copies per reading, and the rate was 1.5 times idle after a minute. A timeout now leaves one batch at a time.
 - Backlog credit first followed the smaller limit of both queues. When every device has a backlog, no current reading raises that queue's limit, and the drain took 110 s instead of 60.
-- Every commit over 3 s counted as congestion, so [a slow fsync throttled readings](bugs/slow-fsync-throttles-readings.md). That entry has the present threshold.
+- Every commit over 3 s counted as congestion, so [a slow fsync throttled readings](bugs/slow-fsync-throttles-readings.md). The least recent latency then stood for the disk's, which [fails if only some fsyncs are slow](bugs/variable-fsync-throttles-readings.md). That entry has the present rule.
 
 ## Cost
 

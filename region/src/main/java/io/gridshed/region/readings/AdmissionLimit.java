@@ -4,7 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import io.gridshed.replication.LogOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -24,14 +24,28 @@ final class AdmissionLimit {
 
     private static final long MIN_LIMIT_BYTES = 4 << 10;
 
+    /** An entry also waits for those of other nodes, whose queues are taken to be as long as this one. */
+    private static final int ASSUMED_NODE_COUNT = 8;
+
     /** After a timeout, one batch at a time finds out whether the log commits again. */
     private static final long PROBE_LIMIT_BYTES = 1;
 
     private final long capacityBytes;
     private final Queue<Long> appendStartNanos = new ArrayDeque<>();
-    private final Queue<Long> recentLatencyNanos = EvictingQueue.create(LATENCY_SAMPLE_COUNT);
+    private final Queue<Commit> recentCommits = EvictingQueue.create(LATENCY_SAMPLE_COUNT);
     private long overdueNanos = MIN_OVERDUE_NANOS;
     private long limitBytes;
+
+    /** @param pendingBytes of the whole queue when the commit ended */
+    private record Commit(long sizeBytes, long pendingBytes, long latencyNanos) {
+        static final Commit FAILURE = new Commit(0, 0, 0);
+
+        /** Returns whether the bytes that all nodes may have held explain this latency, at the throughput of {@code other}. */
+        boolean isBandwidthBound(Commit other) {
+            double queuedBytes = (double) ASSUMED_NODE_COUNT * Math.max(pendingBytes, MIN_LIMIT_BYTES);
+            return queuedBytes * other.latencyNanos >= (double) other.sizeBytes * latencyNanos;
+        }
+    }
 
     AdmissionLimit(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -55,8 +69,8 @@ final class AdmissionLimit {
         appendStartNanos.add(nowNanos);
     }
 
-    /** @param pendingBytes includes those of this append */
-    void recordEnd(long startNanos, boolean isCommitted, long pendingBytes, long nowNanos) {
+    /** @param pendingBytes includes the {@code sizeBytes} of this append */
+    void recordEnd(long startNanos, boolean isCommitted, long sizeBytes, long pendingBytes, long nowNanos) {
         appendStartNanos.remove(startNanos);
         if (nowNanos - startNanos > overdueNanos) {
             limitBytes =
@@ -64,14 +78,29 @@ final class AdmissionLimit {
         } else if (isCommitted) {
             limitBytes = Math.clamp(2 * limitBytes, MIN_LIMIT_BYTES, capacityBytes);
         }
-        // After a failure, the recent latencies may be those of a standing queue, so they excuse no delay.
-        recordLatency(isCommitted ? nowNanos - startNanos : 0);
+        recentCommits.add(isCommitted ? new Commit(sizeBytes, pendingBytes, nowNanos - startNanos) : Commit.FAILURE);
+        // An entry may also wait for the fsync in progress, at the leader and at a follower.
+        overdueNanos = Math.clamp(3 * estimateFixedLatencyNanos(), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
     }
 
-    /** Fewer bytes do not shorten a slow fsync. An entry may also wait for the one in progress, at the leader and at a follower. */
-    private void recordLatency(long latencyNanos) {
-        recentLatencyNanos.add(latencyNanos);
-        overdueNanos = Math.clamp(3 * Collections.min(recentLatencyNanos), MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
+    /**
+     * Returns the latency that fewer bytes would not shorten: the least recent one, or the longest that was not bandwidth-bound. Only a later
+     * commit shows that, since an earlier one may precede a loss of bandwidth.
+     */
+    private long estimateFixedLatencyNanos() {
+        // After a failure, the recent latencies may be those of a standing queue, so they excuse no delay.
+        if (recentCommits.contains(Commit.FAILURE)) {
+            return 0;
+        }
+        List<Commit> commits = List.copyOf(recentCommits);
+        long fixedNanos = commits.stream().mapToLong(Commit::latencyNanos).min().orElseThrow();
+        for (int index = 0; index < commits.size(); index++) {
+            Commit commit = commits.get(index);
+            if (!commits.stream().skip(index + 1).allMatch(commit::isBandwidthBound)) {
+                fixedNanos = Math.max(fixedNanos, commit.latencyNanos());
+            }
+        }
+        return fixedNanos;
     }
 
     /** Call it once per second in which the queue is empty, so that an old delay does not limit the next burst. */

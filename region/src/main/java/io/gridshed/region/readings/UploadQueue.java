@@ -143,7 +143,8 @@ final class UploadQueue {
     private void finishEntry(List<Upload> uploads, long startNanos, @Nullable Throwable error) {
         long sizeBytes = uploads.stream().mapToLong(Upload::getSizeBytes).sum();
         synchronized (this) {
-            admissionLimit.recordEnd(startNanos, error == null, pendingBytes, timeSource.getMonotonicNanos());
+            admissionLimit.recordEnd(
+                    startNanos, error == null, sizeBytes, pendingBytes, timeSource.getMonotonicNanos());
             pendingBytes -= sizeBytes;
             drainRate.recordEnd(timeSource.getMonotonicNanos(), error == null ? sizeBytes : 0);
         }

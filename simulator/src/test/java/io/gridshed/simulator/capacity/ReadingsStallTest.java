@@ -8,6 +8,8 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.session.FromNode;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,7 +28,7 @@ class ReadingsStallTest implements ModelHooks {
 
     /** After 900 s every device has a backlog. A fraction above 0 is a slow log instead of a stopped one. */
     @ParameterizedTest
-    @CsvSource({"15, 0, true", "90, 0, true", "90, 0, false", "240, 0.05, true", "900, 0, true"})
+    @CsvSource({"15, 0, true", "90, 0, true", "90, 0, false", "240, 0.05, true", "240, 0.2, true", "900, 0, true"})
     void returnsToTheIdleRateWithinAMinute(int stallSeconds, double capacityFraction, boolean isReleasedFirmware) {
         this.isReleasedFirmware = isReleasedFirmware;
         var cell = new ModelCell(
@@ -64,6 +66,18 @@ class ReadingsStallTest implements ModelHooks {
     @ParameterizedTest
     @CsvSource({"4, 4", "4, 8"})
     void drainsBacklogsWhileLatencyIsIndependentOfLoad(double minLatencySeconds, double maxLatencySeconds) {
+        checkBacklogsDrain(random -> minLatencySeconds + (maxLatencySeconds - minLatencySeconds) * random.nextDouble());
+    }
+
+    /** An entry waits for two fsyncs, each of which is slow or immediate, whatever the entry's size. */
+    @ParameterizedTest
+    @CsvSource({"0.5, 4", "0.25, 4", "0.75, 4", "0.5, 6"})
+    void drainsBacklogsWhileOnlySomeFsyncsAreSlow(double slowFraction, double delaySeconds) {
+        checkBacklogsDrain(random -> delaySeconds
+                * random.doubles(2).filter(value -> value < slowFraction).count());
+    }
+
+    private void checkBacklogsDrain(ToDoubleFunction<RandomGenerator> drawLatencySeconds) {
         log.bytesPerSecond = 100e6;
         var cell = new ModelCell(
                 CapacityParameters.parseOverrides(Map.of("device_count", 1500, "scale", 1, "node_count", 6)),
@@ -80,8 +94,7 @@ class ReadingsStallTest implements ModelHooks {
         cell.homes.subList(0, 100).forEach(ModelHome::reconnectLink);
         cell.runFor(20);
 
-        log.latencySeconds =
-                () -> minLatencySeconds + (maxLatencySeconds - minLatencySeconds) * cell.random.nextDouble();
+        log.latencySeconds = () -> drawLatencySeconds.applyAsDouble(cell.random);
         List<ModelHome> homes = cell.homes.subList(100, cell.homes.size());
         for (int index = 0; index < homes.size(); index++) {
             cell.scheduleAction(30.0 * index / homes.size(), homes.get(index)::reconnectLink);
