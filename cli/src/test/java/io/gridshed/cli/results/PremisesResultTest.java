@@ -115,6 +115,25 @@ class PremisesResultTest extends OneRegionFixture {
     }
 
     @Test
+    void namesARevisionAsACorrectionAndOnlyAConflictAsAConflict() {
+        finishEvent();
+        addHomeReadings();
+        runCommand("request", "E1", "--source", "premises");
+
+        north.addReadings(List.of(new Reading(FIRST_HOME_SERIES + TREATED_HOME, 0, 2500, Kind.REVISION)));
+        runCommand("request", "E1");
+        assertThat(CommandOutput.parseCsv(runCommand("diff", "E1")))
+                .extracting(row -> row.get("causes"), row -> row.get("difference_wh"))
+                .containsExactly(tuple("readings_corrected", "500"));
+
+        north.addReadings(List.of(new Reading(FIRST_HOME_SERIES + TREATED_HOME, 0, 2000)));
+        runCommand("request", "E1");
+        assertThat(CommandOutput.parseCsv(runCommand("diff", "E1")))
+                .extracting(row -> row.get("causes"), row -> row.get("difference_wh"))
+                .containsExactly(tuple("readings_conflicted", "0"));
+    }
+
+    @Test
     void restatesTheResultAfterARevisedReading() {
         finishEvent();
         addHomeReadings();

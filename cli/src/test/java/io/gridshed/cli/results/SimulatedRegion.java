@@ -79,6 +79,8 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
         SPLIT,
         UPLOAD,
         IMPOSSIBLE,
+        /** Replaces the interval's earlier values and sets no flag, as a premises meter's higher revision does. */
+        REVISION,
         CORRECTION
     }
 
@@ -93,7 +95,13 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
         }
     }
 
-    private record LoggedReading(long logIndex, Reading reading) {}
+    private record LoggedReading(long logIndex, Reading reading) {
+        boolean isReplacedBy(LoggedReading revision) {
+            return logIndex < revision.logIndex
+                    && reading.deviceIndex == revision.reading.deviceIndex
+                    && reading.hour == revision.reading.hour;
+        }
+    }
 
     final String name;
     final ResultStore store;
@@ -325,6 +333,9 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     private synchronized ReadingBlock readSeries(ReadingQuery query, IntUnaryOperator findQueryIndex) {
         ReadingBlock block = new ReadingBlock(query, getIntervalSeconds());
         loadedReadingCount.addAndGet((long) query.countDevices() * block.getIntervalCount());
+        List<LoggedReading> revisions = readings.stream()
+                .filter(logged -> logged.reading.kind == Kind.REVISION && logged.logIndex <= query.readingsIndex())
+                .toList();
         for (LoggedReading logged : readings) {
             var reading = new Reading(
                     findQueryIndex.applyAsInt(logged.reading.deviceIndex),
@@ -333,6 +344,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
                     logged.reading.kind);
             long startMillis = reading.computeStartMillis();
             if (logged.logIndex > query.readingsIndex()
+                    || revisions.stream().anyMatch(logged::isReplacedBy)
                     || !query.containsDevice(reading.deviceIndex)
                     || startMillis < query.startMillis()
                     || startMillis >= query.endMillis()) {

@@ -31,6 +31,7 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         ROW_REMOVED,
         /** More of the device's own readings have arrived. */
         READINGS_ADDED,
+        /** A correction, or a premises meter's higher revision, has replaced one of the device's readings. */
         READINGS_CORRECTED,
         /** A different value has arrived for one of the device's readings. */
         READINGS_CONFLICTED,
@@ -154,7 +155,7 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         if (hasOtherInputs && causes.isEmpty() && before.method() == after.method()) {
             causes.add(
                     before.selectedDays().equals(after.selectedDays()) && hasSameCount
-                            ? Cause.READINGS_CONFLICTED
+                            ? findCauseOfEqualCount(before, after)
                             : Cause.READINGS_ADDED);
         }
         boolean usesControls =
@@ -176,6 +177,13 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
             causes.add(Cause.CONTROL_GROUP_CHANGED);
         }
         return causes;
+    }
+
+    /** A revision sets no flag. A further conflict changes no value, so it keeps {@code meteredWh}. */
+    private static Cause findCauseOfEqualCount(ResultRow before, ResultRow after) {
+        return after.flags().contains(ResultFlag.CONFLICTING_READINGS) && before.meteredWh() == after.meteredWh()
+                ? Cause.READINGS_CONFLICTED
+                : Cause.READINGS_CORRECTED;
     }
 
     private static List<String> listControlSumsHashes(RegionalManifest manifest, ResultRow row) {
