@@ -166,14 +166,17 @@ public final class DeviceStatusReader {
         if (desired.isCurtailment() && desired.expiresAtMillis() > nowMillis) {
             return Optional.of(describeDesiredState(deviceIndex, desired, superseded, nowMillis));
         }
+        Optional<PeriodCohort> ramp = listPeriods(EventPeriods::current, deviceIndex, nowMillis).stream()
+                .filter(cohort -> cohort.isRamp() && !hasReportedRelease(observation))
+                .findFirst();
         if (!superseded.isEmpty()) {
             return Optional.of(describePeriod(
-                    superseded.getFirst(), deviceIndex, DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED, 0));
+                    superseded.getFirst(),
+                    deviceIndex,
+                    DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED,
+                    ramp.map(cohort -> cohort.getEndMillis(deviceIndex)).orElse(0L)));
         }
-        return listPeriods(EventPeriods::current, deviceIndex, nowMillis).stream()
-                .filter(cohort -> cohort.isRamp() && !hasReportedRelease(observation))
-                .findFirst()
-                .map(ramp -> describePeriod(ramp, deviceIndex, DeviceCurtailment.Phase.PHASE_CANCEL_RAMP, 0));
+        return ramp.map(cohort -> describePeriod(cohort, deviceIndex, DeviceCurtailment.Phase.PHASE_CANCEL_RAMP, 0));
     }
 
     /** A superseded period is shown instead if it ends later, or may curtail the device while {@code desired} is only scheduled. */

@@ -15,6 +15,7 @@ import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
@@ -233,6 +234,30 @@ class DeviceStatusReaderTest {
         assertThat(getCurtailment())
                 .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
                 .returns(expiry, Curtailment::until);
+    }
+
+    @Test
+    void coversTheRampOfADisplacingEventOnANodeThatMissedItsConfirmation() {
+        advanceTo(START.plusSeconds(60));
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder()
+                        .setRevision(2)
+                        .setEndMillis(now.plusSeconds(1).toEpochMilli())
+                        .setRestoreWindowMillis(0)));
+        logConfirmation();
+        EventSpec.Builder emergency = spec.toBuilder().setEventId("emergency").setPriority(95);
+        control.applyEntry(control.createEntry().setEventSpec(emergency));
+        control.applyEntry(control.createEntry().setRound(ControlMessages.createFirstRound("emergency", 0)));
+        control.applyEntry(control.createEntry()
+                .setEventSpec(emergency.setRevision(2).setIsCancelled(true).setCancelRampMillis(WINDOW.toMillis())));
+        logConfirmation();
+
+        Instant shownEnd = getCurtailment().until();
+
+        confirmState(true);
+        assertThat(getCurtailment())
+                .returns(Phase.CANCEL_RAMP, Curtailment::phase)
+                .returns(shownEnd, Curtailment::until);
     }
 
     @Test
@@ -474,6 +499,14 @@ class DeviceStatusReaderTest {
         advanceTo(START.plusSeconds(60));
         confirmState(true);
         cancelEvent(ramp);
+    }
+
+    /** Commits another node's observation. */
+    private void logConfirmation() {
+        control.applyEntry(control.createEntry()
+                .setConfirmations(ConfirmationsEntry.newBuilder()
+                        .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(0)))
+                        .setObservedLogIndex(control.getState().getAppliedIndex())));
     }
 
     private void cancelEvent(Duration ramp) {

@@ -11,6 +11,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.simulator.deterministic.model.OverrunModel;
@@ -75,7 +76,10 @@ final class ControlLogObserver {
                     state.getRegistry().getDeviceId(deviceIndex),
                     state.getShadows().getCommandIndex(deviceIndex),
                     state.getLoggedTimeMillis(),
-                    command.isCurtailment() ? command.eventId() : "");
+                    command.isCurtailment() ? command.eventId() : "",
+                    command.action() instanceof Action.Release release && release.releaseAtMillis() > 0
+                            ? command.eventId()
+                            : "");
         }
         if (entry.hasConfirmations()) {
             for (int deviceIndex : Bitmaps.decodeBitmap(entry.getConfirmations().getDevices())) {

@@ -12,10 +12,12 @@ public final class OverrunModel {
         private final long commandIndex;
         private final long timeMillis;
         private final String curtailingEventId;
+        private final String rampEventId;
         private long confirmedMillis = Long.MAX_VALUE;
         private long confirmationIndex = Long.MAX_VALUE;
 
-        LoggedCommand(long commandIndex, long timeMillis, String curtailingEventId) {
+        LoggedCommand(long commandIndex, long timeMillis, String curtailingEventId, String rampEventId) {
+            this.rampEventId = rampEventId;
             this.commandIndex = commandIndex;
             this.timeMillis = timeMillis;
             this.curtailingEventId = curtailingEventId;
@@ -28,12 +30,18 @@ public final class OverrunModel {
      * Records the device's command after an entry, unless it is unchanged.
      *
      * @param curtailingEventId empty for a release
+     * @param rampEventId the event whose cancel ramp the command is, or empty
      */
     public void addCommand(
-            String region, String deviceId, long commandIndex, long timeMillis, String curtailingEventId) {
+            String region,
+            String deviceId,
+            long commandIndex,
+            long timeMillis,
+            String curtailingEventId,
+            String rampEventId) {
         List<LoggedCommand> commands = commandsByDevice.get(new RegionalDevice(region, deviceId));
         if (commands.isEmpty() || commands.getLast().commandIndex != commandIndex) {
-            commands.add(new LoggedCommand(commandIndex, timeMillis, curtailingEventId));
+            commands.add(new LoggedCommand(commandIndex, timeMillis, curtailingEventId, rampEventId));
         }
     }
 
@@ -60,8 +68,22 @@ public final class OverrunModel {
                 .dropWhile(command -> !command.curtailingEventId.equals(eventId))
                 .takeWhile(command -> command.commandIndex <= cutIndex)
                 .toList();
-        return commands.size() > 1
-                && (commands.getLast().confirmationIndex > cutIndex
-                        || commands.getLast().confirmedMillis >= untilMillis);
+        if (commands.size() <= 1) {
+            return false;
+        }
+        LoggedCommand last = commands.getLast();
+        if (last.rampEventId.isEmpty() || last.rampEventId.equals(eventId)) {
+            return isUnconfirmed(last, cutIndex, untilMillis);
+        }
+        // A ramp continues whichever curtailment the device holds, so only the commands before and after it are
+        // evidence.
+        List<LoggedCommand> all = commandsByDevice.get(new RegionalDevice(region, deviceId));
+        int nextIndex = all.indexOf(last) + 1;
+        return (nextIndex == all.size() || isUnconfirmed(all.get(nextIndex), cutIndex, untilMillis))
+                && (commands.get(commands.size() - 2).confirmationIndex > Math.min(cutIndex, last.commandIndex));
+    }
+
+    private static boolean isUnconfirmed(LoggedCommand command, long cutIndex, long untilMillis) {
+        return command.confirmationIndex > cutIndex || command.confirmedMillis >= untilMillis;
     }
 }

@@ -24,11 +24,27 @@ class OverrunModelTest {
             long cutIndex,
             boolean isOverrunExpected) {
         var overruns = new OverrunModel();
-        overruns.addCommand("north", "d0", 10, 5000, curtailingEventId);
-        overruns.addCommand("north", "d0", 20, 1000 * releaseSeconds, "");
+        overruns.addCommand("north", "d0", 10, 5000, curtailingEventId, "");
+        overruns.addCommand("north", "d0", 20, 1000 * releaseSeconds, "", "");
         overruns.addConfirmation("north", "d0", observedLogIndex, 30, 1000 * confirmedSeconds);
 
         assertThat(overruns.mayOverrun("north", "d0", "E1", cutIndex, 60_000, 90_000))
                 .isEqualTo(isOverrunExpected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 200, true", "true, 200, false", "false, 80, false"})
+    void takesAnotherEventsRampAsNoEvidence(
+            boolean isDisplacementConfirmed, long endSeconds, boolean isOverrunExpected) {
+        var overruns = new OverrunModel();
+        overruns.addCommand("north", "d0", 10, 5000, "E1", "");
+        overruns.addCommand("north", "d0", 20, 10_000, "E2", "");
+        overruns.addConfirmation("north", "d0", isDisplacementConfirmed ? 20 : 10, 21, 11_000);
+        overruns.addCommand("north", "d0", 30, 12_000, "", "E2");
+        overruns.addConfirmation("north", "d0", 30, 31, 13_000);
+        overruns.addCommand("north", "d0", 40, 1000 * endSeconds, "", "");
+        overruns.addConfirmation("north", "d0", 40, 41, 1000 * endSeconds);
+
+        assertThat(overruns.mayOverrun("north", "d0", "E1", 50, 60_000, 90_000)).isEqualTo(isOverrunExpected);
     }
 }
