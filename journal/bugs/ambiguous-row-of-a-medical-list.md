@@ -25,7 +25,7 @@ A value may name a home if that is enrolled, or if it has the format of the list
 
 ## Cost
 
-An ended row with a quoted separator, an empty value before its end and an empty last value now exempts its home without an end. So does an account number that equals an enrolled home's, after a quoted name. Both are listed, also by a dry run.
+An ended row with a quoted separator, an empty value before its end and an empty last value now exempts its home without an end. So does an account number that equals an enrolled home's, after a quoted name. Both are listed, also by a dry run. A [later fix](guessed-reading-of-an-ordinary-row.md) narrowed both.
 
 Two readings remain unprotected, because ordinary rows have exactly their shape. Each needs stray quotes and a surplus separator that no other row has.
 One is a home that is not enrolled, outside the quotes, if the next column has the same format: the first import after its enrollment protects it. The other is a future date that moves into an empty `until`: the first import after that date protects the home again.

@@ -173,6 +173,75 @@ class ProtectiveImportTest {
     }
 
     @Test
+    void refusesNoListOrEnrollmentForTheSpellingOfAnotherReading() throws IOException {
+        String list = "Address,home_id,Notes\n\"12 Main St, 02134\",1003,\n";
+        assertThat(importExemptions(services, list).ambiguousLines()).containsExactly(2L);
+
+        assertThat(importExemptions(services, "home_id\n2134\n").outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,2134")
+                        .outcome())
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+
+        assertThat(cluster.north.isExempt("d2")).isTrue();
+    }
+
+    @Test
+    void blamesNoConcurrentRequestForTheSpellingOfAnotherReading() throws IOException {
+        assertThat(importExemptions(services, "Name,home_id,Account\nRoe,h1,4710\n\"Doe, H1\",4711,\n")
+                        .outcome())
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void reportsNoLineAsExpiredThatAnotherReadingKeepsInForce() throws IOException {
+        ExemptionImportReport report = importExemptions(
+                services, "home_id,Name,Phone,until,Certified\nh1,\"Doe, John\",,2020-06-30,\nh2,Roe,,2020-06-30,\n");
+
+        assertThat(report.ambiguousLines()).containsExactly(2L);
+        assertThat(report.expiredLines()).containsExactly(3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void protectsAHomeInStrayQuotesWhoseAccountEqualsAnEnrolledHome(boolean isEnrolledFirst) throws IOException {
+        String deviceFile = DEVICE_HEADER + "d2,north,thermostat,3,1002\n";
+        importDevices(services, (isEnrolledFirst ? deviceFile : DEVICE_HEADER) + "d3,north,thermostat,3,2002\n");
+
+        assertThat(importExemptions(services, "Name,home_id,Account\nRoe,1001,2001\n\"Doe, 1002\",2002,\n")
+                        .ambiguousLines())
+                .containsExactly(3L);
+
+        importDevices(services, deviceFile);
+        assertThat(cluster.north.isExempt("d2")).isTrue();
+    }
+
+    @Test
+    void takesAZipCodeThatEqualsAHomeAsTheRegistryDecidesOtherRows() throws IOException {
+        importDevices(
+                services,
+                DEVICE_HEADER
+                        + "d2,north,thermostat,3,60001\nd3,north,thermostat,3,60002\nd4,north,thermostat,3,60603\n");
+
+        ExemptionImportReport report = importExemptions(
+                services,
+                "Address,home_id,Notes\n\"1 Elm St, 60601\",60001,\n\"2 Elm St, 60603\",60002,\n\"3 Elm St, 60604\",60003,\n");
+
+        assertThat(report.newCount()).isEqualTo(3);
+        assertThat(cluster.north.isExempt("d4")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An ordinary row with a ZIP code has the same shape", withExceptions = AssertionError.class)
+    void protectsALaterEnrolledHomeInStrayQuotesBeforeTheOnlyAccount() throws IOException {
+        importDevices(services, DEVICE_HEADER + "d3,north,thermostat,3,2002");
+        importExemptions(services, "Name,home_id,Account\nRoe,1001,\n\"Doe, 1002\",2002,\n");
+
+        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,1002");
+
+        assertThat(cluster.north.isExempt("d2")).isTrue();
+    }
+
+    @Test
     void takesAQuotedCommaOfTheHeaderForPunctuation() throws IOException {
         String list = "\"Name (Last, First)\",Account,home_id,Notes\n\"Doe, John\",h1,h2,\n";
 

@@ -53,7 +53,7 @@ record ConcurrentSpellingCheck(IdentifierColumn column, IdentifierRule rule, lon
         return Stream.concat(
                 replica.readCurrentState(CenterState::getDirectory).findIds(column, /* isEnrolled= */ true, filter),
                 ExemptionService.streamRecordsInForce(replica)
-                        .flatMap(record -> column.listIds(record.getRestriction()).stream())
+                        .flatMap(record -> SpellingCheck.listStatedIds(column, record.getRestriction()).stream())
                         .filter(filter));
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import io.gridshed.center.service.CandidateIdFilter.Candidate;
 import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.DateFormat;
@@ -24,8 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,11 @@ final class ExemptionFileParser {
     private static final Pattern NO_END =
             Pattern.compile("(?i)|never|none|n/a|permanent|indefinite|9999\\W.*|\\d+\\W\\d+\\W9999\\b.*");
 
+    private static final Pattern NOTE_COLUMN_NAME = Pattern.compile("(?i).*\\b(note|comment|remark)s?");
+
+    /** A column with this many values, none of which is a date, holds no dates. */
+    private static final int MIN_SAMPLE_COUNT = 3;
+
     private final CsvReader reader;
     private final Column deviceIds;
     private final Column homeIds;
@@ -52,14 +61,20 @@ final class ExemptionFileParser {
     private final Instant now;
     private final SpellingCheck deviceSpellings;
     private final SpellingCheck homeSpellings;
+    private final Map<Integer, ColumnFormats> formatsByColumnIndex = new HashMap<>();
+    private final Set<Integer> noteColumnIndexes;
 
     /** @param readingIndex 0 for the row as it is quoted, and otherwise unique in its line */
     record Row(long lineNumber, int readingIndex, ExemptionRequest request) {}
 
     private record TextRow(long lineNumber, String deviceId, String homeId, String reason, String end) {}
 
-    /** A row without the quotes of one cell. Each flag is set if the quoted row has that identifier as a whole cell. */
-    private record OtherReading(TextRow row, boolean isDeviceWholeCell, boolean isHomeWholeCell) {}
+    /**
+     * A row without the quotes of one cell.
+     *
+     * @param shift the number of columns by which the values after that cell move
+     */
+    private record OtherReading(TextRow row, Candidate device, Candidate home, int shift) {}
 
     /** @param zones the regions' time zones; an end without a UTC offset is taken in the one where it comes last */
     ExemptionFileParser(CsvReader reader, List<ZoneId> zones, Instant now) {
@@ -73,8 +88,21 @@ final class ExemptionFileParser {
         reasons = reader.listColumns("reason");
         ends = reader.getColumn("until");
         reader.checkSimilarNames();
+        noteColumnIndexes = Stream.concat(
+                        reasons.stream(),
+                        reader.listUndeclaredColumns().stream()
+                                .filter(column -> NOTE_COLUMN_NAME
+                                        .matcher(column.getName())
+                                        .matches()))
+                .map(Column::getIndex)
+                .collect(Collectors.toSet());
         deviceSpellings = new SpellingCheck(reader, IdentifierColumn.DEVICE_ID);
         homeSpellings = new SpellingCheck(reader, IdentifierColumn.HOME_ID);
+    }
+
+    /** Returns whether {@code restriction} came from another reading of a row. Its identifiers are guesses, and so establish no spelling. */
+    static boolean isOtherReading(Restriction restriction) {
+        return restriction.getReason().equals(OTHER_READING_REASON);
     }
 
     List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions) throws IOException {
@@ -84,9 +112,13 @@ final class ExemptionFileParser {
             if (rows.size() == MAX_ROW_COUNT) {
                 throw reader.createError("the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
-            rows.add(readRow());
-            reader.forEachOtherReading(
-                    cells -> otherReadingsByLine.put(reader.getLineNumber(), readOtherReading(cells)));
+            TextRow row = readRow();
+            rows.add(row);
+            List<String> cells = reader.getCells();
+            for (int columnIndex = 0; columnIndex < cells.size(); columnIndex++) {
+                getFormats(columnIndex).addValue(cells.get(columnIndex));
+            }
+            reader.forEachOtherReading(() -> otherReadingsByLine.put(row.lineNumber(), readOtherReading(row, cells)));
         }
         if (rows.isEmpty()) {
             throw reader.createError("no home or device follows the header");
@@ -103,10 +135,18 @@ final class ExemptionFileParser {
                 : dateFormat;
         var devices = new CandidateIdFilter(
                 Lists.transform(rows, TextRow::deviceId),
-                id -> directory.hasEnrolledDevice(List.of(), directory.listDeviceSpellings(List.of(id))));
+                ids -> directory.hasEnrolledDevice(List.of(), ids),
+                directory::listDeviceSpellings,
+                shift -> getFormats(deviceIds.getIndex() + shift));
         var homes = new CandidateIdFilter(
                 Lists.transform(rows, TextRow::homeId),
-                id -> directory.hasEnrolledDevice(directory.listHomeSpellings(List.of(id)), List.of()));
+                ids -> directory.hasEnrolledDevice(ids, List.of()),
+                directory::listHomeSpellings,
+                shift -> getFormats(homeIds.getIndex() + shift));
+        for (OtherReading other : otherReadingsByLine.values()) {
+            devices.addCandidate(other.device());
+            homes.addCandidate(other.home());
+        }
         Map<String, Optional<Instant>> endsByText = new HashMap<>();
         List<Row> parsedRows = new ArrayList<>();
         for (TextRow row : rows) {
@@ -116,14 +156,9 @@ final class ExemptionFileParser {
             for (OtherReading other : otherReadingsByLine.get(row.lineNumber())) {
                 readingIndex++;
                 if (isInForce(other.row(), format)) {
-                    TextRow addition = selectAddedIds(row, isInForce(row, format), other, devices, homes);
-                    if (!(addition.deviceId() + addition.homeId()).isEmpty()) {
-                        parsedRows.add(createRow(
-                                addition,
-                                readingIndex,
-                                directory,
-                                parseEnd(addition, format).orElse(null)));
-                    }
+                    boolean extendsRow = !isInForce(row, format) && mayBeValueOfShiftedColumn(row.end(), other.shift());
+                    createGuessedRow(selectAddedIds(other, extendsRow, devices, homes), readingIndex, directory, format)
+                            .ifPresent(parsedRows::add);
                 }
             }
         }
@@ -151,37 +186,61 @@ final class ExemptionFileParser {
                 ends.getOptionalText());
     }
 
-    private OtherReading readOtherReading(List<String> quotedCells) {
-        String deviceId = deviceIds.getRawText();
-        String homeId = homeIds.getRawText();
-        return new OtherReading(
-                new TextRow(
-                        reader.getLineNumber(),
-                        deviceId,
-                        Checks.normalizeName(homeId),
-                        OTHER_READING_REASON,
-                        ends.getRawText()),
-                quotedCells.contains(deviceId),
-                quotedCells.contains(homeId));
+    private ColumnFormats getFormats(int columnIndex) {
+        return formatsByColumnIndex.computeIfAbsent(columnIndex, _ -> new ColumnFormats());
     }
 
-    /** Returns {@code other} with only those identifiers that {@code row} leaves unprotected. */
+    private OtherReading readOtherReading(TextRow quotedRow, List<String> quotedCells) {
+        String deviceId = deviceIds.getRawText();
+        String homeId = Checks.normalizeName(homeIds.getRawText());
+        int shift = reader.getCells().size() - quotedCells.size();
+        return new OtherReading(
+                new TextRow(reader.getLineNumber(), deviceId, homeId, OTHER_READING_REASON, ends.getRawText()),
+                new Candidate(deviceId, quotedRow.deviceId(), quotedCells.contains(deviceId), shift),
+                new Candidate(homeId, quotedRow.homeId(), quotedCells.contains(homeIds.getRawText()), shift),
+                shift);
+    }
+
+    /** Returns whether {@code end} may belong to the column that is {@code shift} after {@code until}. */
+    private boolean mayBeValueOfShiftedColumn(String end, int shift) {
+        int columnIndex = ends.getIndex() + shift;
+        ColumnFormats formats = getFormats(columnIndex);
+        return formats.hasFormat(end)
+                || (formats.getValueCount() < MIN_SAMPLE_COUNT && !noteColumnIndexes.contains(columnIndex));
+    }
+
+    /**
+     * Returns the row of {@code other} with only those identifiers that the quoted row leaves unprotected.
+     *
+     * @param extendsRow whether the quoted row has ended, and its end may be another column's value
+     */
     private static TextRow selectAddedIds(
-            TextRow row, boolean isRowInForce, OtherReading other, CandidateIdFilter devices, CandidateIdFilter homes) {
-        String deviceId = other.row().deviceId();
-        String homeId = other.row().homeId();
-        boolean addsDevice = deviceId.equals(row.deviceId())
-                ? !isRowInForce
-                : devices.mayBeIdentifier(deviceId, row.deviceId(), other.isDeviceWholeCell());
-        boolean addsHome = homeId.equals(row.homeId())
-                ? !isRowInForce
-                : homes.mayBeIdentifier(homeId, row.homeId(), other.isHomeWholeCell());
+            OtherReading other, boolean extendsRow, CandidateIdFilter devices, CandidateIdFilter homes) {
+        boolean isRowConfirmed = devices.dropsEnrolledId(other.device()) || homes.dropsEnrolledId(other.home());
+        BiFunction<CandidateIdFilter, Candidate, String> selectId = (filter, candidate) ->
+                (candidate.isAnotherId() ? filter.mayBeIdentifier(candidate, isRowConfirmed) : extendsRow)
+                        ? candidate.id()
+                        : "";
         return new TextRow(
-                row.lineNumber(),
-                addsDevice ? deviceId : "",
-                addsHome ? homeId : "",
+                other.row().lineNumber(),
+                selectId.apply(devices, other.device()),
+                selectId.apply(homes, other.home()),
                 other.row().reason(),
                 other.row().end());
+    }
+
+    /** Returns nothing if {@code row} has no identifier, or an invalid one. */
+    private Optional<Row> createGuessedRow(
+            TextRow row, int readingIndex, DeviceDirectory directory, @Nullable DateFormat format) {
+        if ((row.deviceId() + row.homeId()).isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(createRow(
+                    row, readingIndex, directory, parseEnd(row, format).orElse(null)));
+        } catch (InvalidInputException _) {
+            return Optional.empty();
+        }
     }
 
     /** With an invalid end, {@code row} cannot be what the source wrote. */

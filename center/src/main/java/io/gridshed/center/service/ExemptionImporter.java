@@ -30,8 +30,10 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -140,15 +142,23 @@ public final class ExemptionImporter {
                     .toList()));
             Set<ExemptionRequest> seenRequests = new HashSet<>();
             long earliestMillis = replica.getEarliestEpochMillis();
+            Map<Long, ExemptionRequest> expiredRequestsByLine = new HashMap<>();
             for (ExemptionFileParser.Row row : rows) {
                 ExemptionRequest request = row.request();
                 Instant until = request.until();
                 if (until != null && until.toEpochMilli() <= earliestMillis) {
                     expiredLines.add(row.lineNumber());
+                    expiredRequestsByLine.put(row.lineNumber(), request);
                     continue;
                 }
                 if (row.readingIndex() > 0) {
                     ambiguousLines.add(row.lineNumber());
+                    ExemptionRequest expired = expiredRequestsByLine.get(row.lineNumber());
+                    if (expired != null
+                            && request.homeIds().containsAll(expired.homeIds())
+                            && request.deviceIds().containsAll(expired.deviceIds())) {
+                        expiredLines.remove(row.lineNumber());
+                    }
                 } else if ((!request.homeIds().isEmpty() && !directory.hasEnrolledDevice(request.homeIds(), List.of()))
                         || (!request.deviceIds().isEmpty()
                                 && !directory.hasEnrolledDevice(List.of(), request.deviceIds()))) {

@@ -163,9 +163,14 @@ final class SpellingCheck {
         return getPage(index).getLineNumber(index % PAGE_SIZE);
     }
 
+    /** Returns the identifiers of {@code restriction} whose spelling a file must follow. */
+    static List<String> listStatedIds(IdentifierColumn column, Restriction restriction) {
+        return ExemptionFileParser.isOtherReading(restriction) ? List.of() : column.listIds(restriction);
+    }
+
     /** Throws if the file has another spelling of an identifier of {@code restriction}, which lacks that spelling. */
     void checkRestriction(Restriction restriction) {
-        List<String> exemptIds = column.listIds(restriction);
+        List<String> exemptIds = listStatedIds(column, restriction);
         for (String exemptId : exemptIds) {
 
             int index = findIndex(exemptId);
@@ -179,7 +184,7 @@ final class SpellingCheck {
 
     /** Makes {@link #checkDirectory} treat the identifiers of {@code restriction} as it does those of a removed device. */
     void compareRestriction(Restriction restriction) {
-        column.listIds(restriction).forEach(id -> compareId(id, /* isEnrolled= */ false, "an exemption"));
+        listStatedIds(column, restriction).forEach(id -> compareId(id, /* isEnrolled= */ false, "an exemption"));
     }
 
     /**

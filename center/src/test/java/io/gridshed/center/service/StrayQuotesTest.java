@@ -175,7 +175,7 @@ class StrayQuotesTest {
                 .orElseThrow();
     }
 
-    private static DeviceDirectory createDirectory(Set<String> ids) {
+    static DeviceDirectory createDirectory(Set<String> ids) {
         var state = new CenterState(new ResultVersionChains());
         DeviceBatch.Builder batch = DeviceBatch.newBuilder().setRegion("north");
         for (String id : new TreeSet<>(ids)) {
@@ -194,11 +194,11 @@ class StrayQuotesTest {
         return state.getDirectory();
     }
 
-    private static String chooseElement(List<String> elements, Random random) {
+    static String chooseElement(List<String> elements, Random random) {
         return elements.get(random.nextInt(elements.size()));
     }
 
-    private static Set<String> listProtectedIds(String text, @Nullable Long expectedRowCount, DeviceDirectory directory)
+    static Set<String> listProtectedIds(String text, @Nullable Long expectedRowCount, DeviceDirectory directory)
             throws IOException {
         Set<String> ids = new HashSet<>();
         try (var reader = CsvReader.openReader(

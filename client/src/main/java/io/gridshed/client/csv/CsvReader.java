@@ -15,10 +15,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,9 +175,9 @@ public final class CsvReader implements Closeable {
 
     /**
      * Runs {@code action} on each other row that the current one can be: without the quotes of one cell, and with surplus separators at its
-     * end. The columns have that row's values meanwhile, and {@code action} gets the cells of the current one.
+     * end. The columns have that row's values meanwhile.
      */
-    public void forEachOtherReading(Consumer<List<String>> action) {
+    public void forEachOtherReading(Runnable action) {
         CsvRecord original = row;
         // Only empty values may move beyond the last column.
         if (original.firstSeparatorIndex() < 0 || original.hasValueFrom(getColumnCount() - 1)) {
@@ -190,13 +190,18 @@ public final class CsvReader implements Closeable {
                 for (CsvRecord other : original.splitCell(index, header.separator, MAX_JOINED_COUNT)) {
                     row = other;
                     if (!other.hasValueFrom(getColumnCount())) {
-                        action.accept(original.cells());
+                        action.run();
                     }
                 }
             }
         } finally {
             row = original;
         }
+    }
+
+    /** Returns the trimmed cells of the current row. */
+    public List<String> getCells() {
+        return Collections.unmodifiableList(row.cells());
     }
 
     /** Returns whether the file ends in the current row, before its last column and without a line break. */
