@@ -40,8 +40,11 @@ public final class CsvRecordReader {
 
     /** Advances to the next record that has a value, and returns false at the end of the file. */
     public boolean nextRecord() throws IOException {
-        CsvRecords.CsvRecord next = peekLine();
-        nextLine = null;
+        CsvRecords.CsvRecord next;
+        do {
+            next = peekLine();
+            nextLine = null;
+        } while (next != null && !next.hasValueFrom(0));
         record = requireNonNullElse(next, record);
         return next != null;
     }
@@ -122,13 +125,10 @@ public final class CsvRecordReader {
         return CheckedRows.createError(sourceName, record.lineNumber(), message);
     }
 
-    /** Returns the next line that has a value, or null at the end of the file. */
+    /** Returns the next line, even one of only commas, or null at the end of the file. */
     private CsvRecords.@Nullable CsvRecord peekLine() throws IOException {
-        while (nextLine == null || !nextLine.hasValueFrom(0)) {
+        if (nextLine == null) {
             nextLine = readRecord();
-            if (nextLine == null) {
-                break;
-            }
         }
         return nextLine;
     }

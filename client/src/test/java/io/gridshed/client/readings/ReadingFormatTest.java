@@ -265,6 +265,22 @@ class ReadingFormatTest {
     }
 
     @Test
+    void keepsTheFieldsOfANem12LineOfOnlyCommas() throws IOException {
+        String suffix = "A,,,20260702030000,";
+        List<String> expected = readFile(ReadingFormat.NEM12, NEM12_SERIES + NEM12_DAY + suffix + "\n900\n", "{}");
+
+        for (int breakMask = 0; breakMask < 1 << 6; breakMask++) {
+            var text = new StringBuilder(suffix);
+            int[] breakIndexes = {suffix.length(), suffix.length() - 1, 4, 3, 2, 1};
+            for (int bit = 0; bit < breakIndexes.length; bit++) {
+                text.insert(breakIndexes[bit], (breakMask >> bit & 1) == 0 ? "" : "\n");
+            }
+            String file = NEM12_SERIES + NEM12_DAY + text + "\n,,,,\n\n900\n";
+            assertThat(readFile(ReadingFormat.NEM12, file, "{}")).as(file).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void completesNoTruncatedNem12RecordWithTheNextOne() {
         assertRefused(
                 ReadingFormat.NEM12,
