@@ -27,7 +27,7 @@ Our first version reported 10, 14, 12 after 14, 14, 14 as a conflict, because th
 ## Cost
 
 The unreleased readings entry has the field `part_revisions` and two more status bits. A file in which every row has its own revision stores four values per quarter hour instead of one. Over 15 revisions in one quarter hour refuse the file.
-A sum with a newer part, but no higher highest revision, needs `readings correct`. Sums that 44df8a5a stored count as having one revision. Two imports that are staged at the same time are not compared, as for any other conflict.
+A sum with a newer part, but no higher highest revision, needs `readings correct`. Sums that 44df8a5a stored needed a [further fix](released-sum-hides-newer-part.md). Two imports that are staged at the same time are not compared, as for any other conflict.
 The store has no kind of revision, so a number from 10^9 to 4.1 × 10^9 is taken for a time stamp.
 
 ## Tests

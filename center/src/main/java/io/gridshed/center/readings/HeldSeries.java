@@ -42,7 +42,7 @@ final class HeldSeries {
         int firstIndex;
         int count;
 
-        /** If there are any, the run has one value. */
+        /** Those of each value, if it is a sum with a revision. */
         List<PartRevision> parts = List.of();
 
         long getEndSeconds() {
@@ -70,10 +70,9 @@ final class HeldSeries {
                 && last.seconds == seconds
                 && last.quality == quality
                 && last.revision == revision
-                && last.parts.isEmpty()
-                && parts.isEmpty()) {
+                && last.parts.equals(parts)) {
             last.count++;
-            return Long.BYTES;
+            return Long.BYTES + (PartRevision.isMixed(parts, seconds) ? parts.size() * PART_BYTES : 0);
         }
         var run = new Run();
         run.lineNumber = lineNumber;

@@ -104,6 +104,7 @@ final class MeterEncoder {
                 int quality,
                 long revision,
                 List<PartRevision> parts) {
+            List<PartRevision> storedParts = PartRevision.isMixed(parts, seconds) ? parts : List.of();
             totals.countByQuality[quality]++;
             totals.wattHoursByChannel[header.getSeriesCode() % Channel.COUNT] += wattHours;
             MeterPeriod period = findPeriod(startSeconds * 1000);
@@ -120,7 +121,9 @@ final class MeterEncoder {
             String region = getOwners(period).findSettlingRegion(startSeconds * 1000);
             if (!meterId.equals(chunkMeterId)
                     || !region.equals(chunkRegion)
-                    || chunk.getReadingCount() + intervalCount + 2 * (header.getPartRevisionsCount() + parts.size())
+                    || chunk.getReadingCount()
+                                    + intervalCount
+                                    + 2 * (header.getPartRevisionsCount() + storedParts.size())
                             > MAX_CHUNK_VALUE_COUNT) {
                 finishChunk();
                 chunkMeterId = meterId;
@@ -134,8 +137,10 @@ final class MeterEncoder {
             if (getOwners(period).isShared(startSeconds * 1000, (startSeconds + seconds) * 1000)) {
                 status = ValueStatus.markShared(status);
             }
-            if (!parts.isEmpty()) {
+            if (!storedParts.isEmpty()) {
                 status = ValueStatus.markMixedRevisions(status);
+            } else if (revision > 0) {
+                status = ValueStatus.markOneRevision(status, /* isSum= */ !parts.isEmpty());
             }
             int remainder = wattHours;
             for (int offset = 0; offset < intervalCount; offset++) {
@@ -149,7 +154,7 @@ final class MeterEncoder {
                     header.setLineNumber(lineNumber);
                 }
             }
-            for (PartRevision part : parts) {
+            for (PartRevision part : storedParts) {
                 header.addPartRevisions(part.encodeChunk(grid, firstInterval));
             }
         }

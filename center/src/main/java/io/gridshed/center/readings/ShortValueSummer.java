@@ -39,15 +39,9 @@ record ShortValueSummer(String fileName, int gridSeconds, PremisesFileTotals tot
         sumConsumer.accept(sumParts(parts), parts);
     }
 
-    /** Returns the revisions of the {@code parts} of {@code sum}, or none if its own describes them. */
+    /** Returns the revisions of the {@code parts} of {@code sum}, one for each run of them, or none if no part has a revision. */
     List<PartRevision> listRevisions(ShortValue sum, List<ShortValue> parts) {
-        int seconds = 0;
-        boolean isMixed = false;
-        for (ShortValue part : parts) {
-            seconds += part.seconds();
-            isMixed |= part.revision() != sum.revision();
-        }
-        if (sum.revision() == HeldSeries.NO_REVISION || !(isMixed || (seconds < gridSeconds && sum.revision() > 0))) {
+        if (sum.revision() == HeldSeries.NO_REVISION || parts.stream().allMatch(part -> part.revision() == 0)) {
             return List.of();
         }
         List<PartRevision> revisions = new ArrayList<>();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
+import java.util.List;
 
 /**
  * The revision of a part of one interval of the grid. A sum of shorter values whose revisions differ is stored with these, as further
@@ -48,6 +49,11 @@ public record PartRevision(int startSeconds, int endSeconds, long revision) {
                 revision,
                 ValueStatus.PART_REVISION);
         return ByteString.copyFrom(chunk.build().getEncoded());
+    }
+
+    /** Returns whether {@code parts} has several revisions, or leaves some of {@code intervalSeconds} without one. */
+    public static boolean isMixed(List<PartRevision> parts, int intervalSeconds) {
+        return !parts.isEmpty() && parts.getFirst().endSeconds - parts.getFirst().startSeconds < intervalSeconds;
     }
 
     boolean containsSecond(int second) {

@@ -17,6 +17,8 @@ public enum RevisionOrder {
     SUPERSEDED,
     /** Its rank would drop a newer part, or restore an older one. */
     CONFLICTING_PARTS,
+    /** It is a sum, and does not outrank a value whose parts may be older than its revision. */
+    UNKNOWN_PARTS,
     /** Another value outranks it, but only one of the two revisions is a time stamp. */
     DIFFERENT_KINDS;
 
@@ -51,11 +53,12 @@ public enum RevisionOrder {
         if (SeriesValues.isCorrection(storedRank) || !(hasEnergy || ValueStatus.isWithdrawal(value.status))) {
             return BY_RANK;
         }
-        boolean isEqual = own.ranks[offset] == storedRank
-                && own.hasEnergy(offset) == hasEnergy
-                && own.wattHours[offset] == value.wattHours;
+        boolean isEqual = own.ranks[offset] == storedRank && hasSameEnergy(own, offset, value);
         if (rank < storedRank && !isEqual && differInKind(value.revision, SeriesValues.getRevision(storedRank))) {
             return DIFFERENT_KINDS;
+        }
+        if (mayReviseUnknownPart(own, competitors, offset, value, rank)) {
+            return UNKNOWN_PARTS;
         }
         if (!hasParts || storedRank == 0) {
             return BY_RANK;
@@ -76,6 +79,21 @@ public enum RevisionOrder {
             return BY_RANK;
         }
         return isEqual ? EQUAL_WITH_NEWER_PART : CONFLICTING_PARTS;
+    }
+
+    private static boolean mayReviseUnknownPart(
+            SeriesValues own, List<SeriesValues> competitors, int offset, Value value, long rank) {
+        boolean isRepetition = own.ranks[offset] >= rank && hasSameEnergy(own, offset, value);
+        return ValueStatus.isSumWithRevision(value.status)
+                && !isRepetition
+                && competitors.stream()
+                        .anyMatch(series ->
+                                series.ranks[offset] >= rank && ValueStatus.mayHideOlderParts(series.statuses[offset]));
+    }
+
+    private static boolean hasSameEnergy(SeriesValues series, int offset, Value value) {
+        return series.hasEnergy(offset) == ValueStatus.hasEnergy(value.status)
+                && series.wattHours[offset] == value.wattHours;
     }
 
     /** Returns whether, at some second, the revision of {@code added} compares with the newest of {@code stored} as {@code sign}. */

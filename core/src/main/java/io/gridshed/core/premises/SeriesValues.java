@@ -76,7 +76,7 @@ public final class SeriesValues {
             addPartRevision(interval, PartRevision.decodeValue(value, getRevision(rank)));
             return Effect.REPEATED;
         }
-        if (ValueStatus.hasMixedRevisions(status ^ statuses[offset])) {
+        if (ValueStatus.hasMixedRevisions(status) != ValueStatus.hasMixedRevisions(statuses[offset])) {
             // Of the two, the value with one revision may lose its rank, but stays the newest for some parts.
             long wholeRank = ValueStatus.hasMixedRevisions(status) ? ranks[offset] : rank;
             addPartRevision(interval, PartRevision.createWhole(getRevision(wholeRank)));

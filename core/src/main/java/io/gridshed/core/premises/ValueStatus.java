@@ -13,14 +13,20 @@ public final class ValueStatus {
     public static final int ESTIMATED = 2;
     public static final int ACTUAL = 3;
     static final int MAX_INTERVAL_COUNT = 15;
-    /** The whole status of a {@link PartRevision}. */
+    /** The whole status of a {@link PartRevision}. Every reading has an extent, and so another status. */
     static final int PART_REVISION = 1 << 13;
 
     private static final int COUNT_SHIFT = 2;
     private static final int PHASE_SHIFT = 6;
     private static final int SHARED = 1 << 10;
     private static final int WITHDRAWAL = 1 << 11;
+
+    /** What a value's revision describes. It is 0 for a value without a revision, and for all that 44df8a5a stored. */
+    private static final int REVISION_SCOPE = 3 << 12;
+
     private static final int MIXED_REVISIONS = 1 << 12;
+    private static final int WHOLE_ROW = 2 << 12;
+    private static final int UNIFORM_SUM = 3 << 12;
 
     private ValueStatus() {}
 
@@ -43,8 +49,22 @@ public final class ValueStatus {
         return status | MIXED_REVISIONS;
     }
 
+    /** Marks a value whose revision is that of all of its interval. */
+    public static int markOneRevision(int status, boolean isSum) {
+        return status | (isSum ? UNIFORM_SUM : WHOLE_ROW);
+    }
+
     static boolean hasMixedRevisions(int status) {
-        return (status & MIXED_REVISIONS) != 0;
+        return (status & REVISION_SCOPE) == MIXED_REVISIONS;
+    }
+
+    static boolean isSumWithRevision(int status) {
+        return hasMixedRevisions(status) || (status & REVISION_SCOPE) == UNIFORM_SUM;
+    }
+
+    /** Returns whether the value may be a sum that has only the highest revision of its parts. */
+    static boolean mayHideOlderParts(int status) {
+        return (status & REVISION_SCOPE) == 0 && hasEnergy(status) && getIntervalCount(status) == 1;
     }
 
     static boolean isWithdrawal(int status) {
@@ -69,7 +89,7 @@ public final class ValueStatus {
 
     /** Returns a value that is equal for the intervals of one reading. */
     static int getExtent(int status) {
-        return status & ~(ACTUAL | SHARED | WITHDRAWAL | MIXED_REVISIONS);
+        return status & ~(ACTUAL | SHARED | WITHDRAWAL | REVISION_SCOPE);
     }
 
     static boolean startsReading(int status, long interval) {

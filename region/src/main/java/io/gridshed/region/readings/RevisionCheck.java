@@ -48,6 +48,10 @@ final class RevisionCheck implements PremisesComparison.TimeCheck {
                     causesByStartMillis.put(
                             startMillis,
                             "is stored as a sum, and its parts have both newer and older or equal revisions in this file. Send the newest value of each part to 'readings correct'");
+                case UNKNOWN_PARTS ->
+                    causesByStartMillis.put(
+                            startMillis,
+                            "has another value that an earlier release stored without the revisions of its parts. If a part in this file is newer, send the newest value of each part to 'readings correct'");
                 case DIFFERENT_KINDS ->
                     causesByStartMillis.put(
                             startMillis,
