@@ -6,6 +6,7 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.MessageLists;
 import io.gridshed.core.region.proto.CloseOwnershipEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.TransferRecord;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -45,11 +46,7 @@ public record OwnershipEnds(RegionStateMachine state, RegistryChange change) {
         RoaringBitmap confirmed = filterConfirmedDevices.apply(devices);
         // Read last, so that it follows the confirmations.
         long nowMillis = Math.max(regionTimeMillis.getAsLong(), state.getLoggedTimeMillis());
-        // A lost log may have curtailed any device. Its gap has no end until the rebuild has finished.
-        long lostLeaseEndMillis = state.getLogGaps().stream()
-                .mapToLong(gap ->
-                        (gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis()) + ControlTiming.MAX_LEASE.toMillis())
-                .reduce(nowMillis, Math::max);
+        long lostLeaseEndMillis = Math.max(nowMillis, computeLostLeaseEndMillis(state.getLogGaps(), nowMillis));
         Int2LongMap curtailmentEndsMillis = state.getLastCurtailmentEndsMillis(devices);
         long intervalMillis = intervalSeconds * 1000L;
         Map<Long, RoaringBitmap> devicesByEnd = new TreeMap<>();
@@ -67,6 +64,14 @@ public record OwnershipEnds(RegionStateMachine state, RegistryChange change) {
                 entry.addCohortsBuilder().setEndMillis(endMillis).setDevices(Bitmaps.encodeBitmap(cohort)));
         return Optional.of(
                 entry.setConfirmedDevices(Bitmaps.encodeBitmap(confirmed)).build());
+    }
+
+    /** Returns until when a lost log may have curtailed any device, or 0. A gap has no end until the rebuild has finished. */
+    static long computeLostLeaseEndMillis(List<LogGap> gaps, long nowMillis) {
+        return gaps.stream()
+                .mapToLong(gap ->
+                        (gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis()) + ControlTiming.MAX_LEASE.toMillis())
+                .reduce(0, Math::max);
     }
 
     /** Returns {@code result} with the stored transfer records, so that a repeated change gets the same answer. Call it once their periods have ends. */

@@ -42,9 +42,11 @@ final class RecordWriter {
                             Maps.filterKeys(
                                     data.registry.getFormerConnectors(deviceIndex),
                                     name -> !name.equals(record.getConnector())));
-            long endMillis = data.periods
-                    .getLastEndsMillis(RoaringBitmap.bitmapOf(deviceIndex))
-                    .get(deviceIndex);
+            long endMillis = Math.max(
+                    data.periods
+                            .getLastEndsMillis(RoaringBitmap.bitmapOf(deviceIndex))
+                            .get(deviceIndex),
+                    computeLostLeaseEndMillis());
             data.devices.raiseValue(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex, toSeconds(endMillis));
             data.devices.setValue(
                     DeviceField.CONNECTOR_CHANGE_SECONDS,
@@ -56,6 +58,13 @@ final class RecordWriter {
             data.devices.setValue(DeviceField.GROUP_CHANGE_SECONDS, deviceIndex, toSeconds(context.timeMillis()));
         }
         data.devices.setRecord(deviceIndex, record);
+    }
+
+    /** A cell that started empty records its gap only at the end of the rebuild. */
+    private long computeLostLeaseEndMillis() {
+        return data.getHeader().getIsRebuilding()
+                ? context.timeMillis() + ControlTiming.MAX_LEASE.toMillis()
+                : OwnershipEnds.computeLostLeaseEndMillis(data.getHeader().getLogGapsList(), context.timeMillis());
     }
 
     private static int toSeconds(long timeMillis) {

@@ -101,6 +101,20 @@ class EquipmentReleasesTest {
         assertThat(isUnreleased("charger", elapsedMinutes)).isEqualTo(isExpected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true, 14, true", "true, false, 14, true", "true, true, 20, false", "false, false, 1, false"})
+    void countsALostCellsLeaseAfterAChangeOfConnector(
+            boolean isRebuild, boolean isRebuildFinished, int elapsedMinutes, boolean isExpected) {
+        enrollCharger(isRebuild);
+        if (isRebuildFinished) {
+            applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
+        }
+
+        enrollDevice("charger", "", ExpiryEnforcer.DEVICE, "");
+
+        assertThat(isUnreleased("charger", elapsedMinutes)).isEqualTo(isExpected);
+    }
+
     @Test
     void countsAnExemptDeviceThatJoinsACurtailedGroupUntilTheGroupIsReleased() {
         curtailCharger("g");
