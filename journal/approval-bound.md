@@ -27,7 +27,7 @@ A narrower scope gives one region's share to others. If the first is cut off, it
 | Hold the amend while the center has no contact with a region | Built first, and removed. The center notices a partition only after seconds, and reductions waited for an approver |
 | Delay the whole delivery to the regions that gain | That delivery also has their narrower scope, which must not wait |
 | Always lower first, and then raise | A grid operator who moves an emergency away from a cut-off region would get no shed |
-| **Lower first only above the threshold** | Taken. `DeferredIncreases` caps each rising share at its old fraction of the target. The entry that confirms the last decrease adds a revision without the caps |
+| **Lower first only above the threshold** | Taken. `DeferredIncreases` caps each rising share at its old fraction of the target. Each confirmed decrease raises the caps by its amount, and the last one removes them |
 
 The rule needs no knowledge of partitions. It costs one more delivery, and a shortfall for as long as the region that loses its share is cut off, during which that region sheds on.
 The [rebalancer's moves](bugs/rebalanced-share-counts-twice.md) follow the same rule.

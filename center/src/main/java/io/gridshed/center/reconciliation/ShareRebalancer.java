@@ -8,7 +8,6 @@ import com.google.common.collect.Table;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.service.ApprovalSettings;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.core.center.DeferredIncreases;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.EventRecord;
@@ -49,8 +48,7 @@ final class ShareRebalancer {
         List<EventRecord> events = replica.readState(state -> state.getEvents().listUnsealedEvents()).stream()
                 .filter(event -> !event.getIsCancelled()
                         && replica.getEpochMillis() < event.getEndMillis()
-                        && event.getSharesCount() > 1
-                        && !DeferredIncreases.hasDeferredIncrease(event))
+                        && event.getSharesCount() > 1)
                 .sorted(Comparator.comparingInt(EventRecord::getPriority).reversed())
                 .toList();
         Lists.partition(events, CONCURRENT_EVENT_COUNT).forEach(this::rebalanceConcurrently);

@@ -1,11 +1,13 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
+import java.util.Map;
 
 /**
  * Moves shares between regions without a time at which both hold them. A region whose fraction of the target rises keeps the old
- * one, until every region whose fraction falls has applied that.
+ * one, and gets the rest as the regions whose fractions fall apply that.
  */
 public final class DeferredIncreases {
     /** Each share is rounded to a watt. */
@@ -28,16 +30,19 @@ public final class DeferredIncreases {
     /** Returns {@code revised}, the next revision of {@code current}, with the increases deferred if a decrease is unconfirmed. */
     static EventRecord deferIncreases(EventRecord current, EventRecord revised) {
         EventRecord.Builder deferred = revised.toBuilder();
-        revised.getSharesMap().forEach((region, share) -> {
+        revised.getSharesMap().forEach((region, revisedShare) -> {
+            // An earlier decrease counts only while an increase depends on it.
+            Share share = hasDeferredIncrease(current)
+                    ? revisedShare
+                    : revisedShare.toBuilder().clearDecreaseRevision().build();
+            deferred.putShares(region, share);
             double heldFraction =
                     (double) getGrantedWatts(current, current.getSharesOrDefault(region, Share.getDefaultInstance()))
                             / Math.max(1, current.getTargetWatts());
             double increaseWatts = share.getWatts() - heldFraction * revised.getTargetWatts();
-            if (EventTable.isClosed(share) && !hasDeferredIncrease(current)) {
-                // No increase depends on a decrease that the region refused earlier.
-                deferred.putShares(
-                        region, share.toBuilder().clearDecreaseRevision().build());
-            } else if (share.getRevision() == revised.getRevision() && Math.abs(increaseWatts) > TOLERANCE_WATTS) {
+            if ((hasDeferredIncrease(current) || !EventTable.isClosed(share))
+                    && share.getRevision() == revised.getRevision()
+                    && Math.abs(increaseWatts) > TOLERANCE_WATTS) {
                 deferred.putShares(
                         region,
                         (increaseWatts > 0
@@ -49,7 +54,7 @@ public final class DeferredIncreases {
         return hasUnconfirmedDecrease(deferred.build()) ? deferred.build() : revised;
     }
 
-    /** Returns {@code event} with a revision that grants the deferred increases, once every decrease is applied. */
+    /** Returns {@code event} with a revision that grants the deferred increases, as far as the decreases are applied. */
     static EventRecord grantIncreases(EventRecord event) {
         if (event.getIsCancelled() || !hasDeferredIncrease(event)) {
             return event;
@@ -58,7 +63,7 @@ public final class DeferredIncreases {
             boolean isRefused = event.getSharesMap().values().stream()
                     .filter(DeferredIncreases::isDecreaseUnconfirmed)
                     .allMatch(EventTable::isClosed);
-            return isRefused ? discardIncreases(event) : event;
+            return isRefused ? discardIncreases(event) : grantPartialIncreases(event);
         }
         EventRecord.Builder granted = event.toBuilder().setRevision(event.getRevision() + 1);
         event.getSharesMap().forEach((region, share) -> {
@@ -68,6 +73,47 @@ public final class DeferredIncreases {
         });
         removeDeferrals(granted);
         return granted.build();
+    }
+
+    /** Grants the part of the deferred increases that no region with an unconfirmed decrease can hold, in proportion. */
+    private static EventRecord grantPartialIncreases(EventRecord event) {
+        Map<String, Share> waiting = Maps.filterValues(
+                event.getSharesMap(),
+                share -> !EventTable.isClosed(share) && getGrantedWatts(event, share) < share.getWatts());
+        long deferredWatts = waiting.values().stream()
+                .mapToLong(share -> share.getWatts() - getGrantedWatts(event, share))
+                .sum();
+        double availableWatts = deferredWatts
+                - event.getSharesMap().entrySet().stream()
+                        .filter(entry -> isDecreaseUnconfirmed(entry.getValue()))
+                        .mapToDouble(entry -> computeUnconfirmedWatts(event, entry.getKey(), entry.getValue()))
+                        .sum();
+        if (availableWatts <= TOLERANCE_WATTS * event.getSharesCount()) {
+            return event;
+        }
+        EventRecord.Builder granted = event.toBuilder().setRevision(event.getRevision() + 1);
+        waiting.forEach((region, share) -> {
+            long heldWatts = getGrantedWatts(event, share);
+            double watts = heldWatts + availableWatts * (share.getWatts() - heldWatts) / deferredWatts;
+            EventTable.reviseShare(event, granted, region, share.getWatts());
+            granted.putShares(
+                    region,
+                    granted.getSharesOrThrow(region).toBuilder()
+                            .setMaxTargetFraction(watts / Math.max(1, event.getTargetWatts()))
+                            .build());
+        });
+        return granted.build();
+    }
+
+    /** Returns how much {@code region} may hold beyond what it is granted. The replaced values of a closed share are not kept. */
+    private static double computeUnconfirmedWatts(EventRecord event, String region, Share share) {
+        double heldFraction = event.getAmendedValuesList().stream()
+                .filter(values -> !EventTable.isClosed(share) && values.getAmendRevision() > share.getAppliedRevision())
+                .mapToDouble(values ->
+                        (double) values.getShareWattsOrDefault(region, 0) / Math.max(1, values.getTargetWatts()))
+                .max()
+                .orElse(1);
+        return Math.max(0, heldFraction * event.getTargetWatts() - getGrantedWatts(event, share));
     }
 
     /** Grants the whole share to each region that gets the newest revision of {@code event}. */

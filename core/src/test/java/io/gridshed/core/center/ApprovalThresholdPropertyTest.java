@@ -156,6 +156,48 @@ class ApprovalThresholdPropertyTest {
         assertThat(DeferredIncreases.hasDeferredIncrease(event)).isFalse();
     }
 
+    @Test
+    void rebalancesWithoutWaitingForADecreaseThatNoIncreaseDependsOn() {
+        createEventAtTheThreshold();
+        AmendEvent.Builder amend =
+                AmendEvent.newBuilder().setEventId("E0").setScopeQuote(createQuote(List.of("north", "south")));
+        submitRequest(OperatorRequest.newBuilder().setAmendEvent(amend), THRESHOLD_DEVICE_COUNT);
+        // Like an approved amend, one without an approval rule grants the whole shares.
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAmendEvent(AmendEvent.newBuilder().setEventId("E0").setTargetWatts(48 * DEVICE_WATTS)));
+        center.deliverEvents("north", "south");
+
+        moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "south", "north");
+        center.deliverEvents("north", "south");
+        center.deliverEvents("north");
+
+        assertThat(getCellTargetWatts("north") + getCellTargetWatts("south")).isEqualTo(48 * DEVICE_WATTS);
+    }
+
+    @Test
+    void rebalancesBetweenOtherRegionsWhileADecreaseIsUnconfirmed() {
+        createEventAtTheThreshold();
+        moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "west", "north");
+        center.deliverEvents("north", "south");
+
+        moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "south", "north");
+        center.deliverEvents("north");
+        assertThat(getCellTargetWatts("north")).isEqualTo(10 * DEVICE_WATTS);
+
+        center.deliverEvents("south");
+        center.deliverEvents("north");
+        assertThat(REGIONS.stream().map(this::getCellTargetWatts))
+                .containsExactly(15 * DEVICE_WATTS, 5 * DEVICE_WATTS, 10 * DEVICE_WATTS);
+
+        center.deliverEvents("west");
+        center.deliverEvents("north");
+        assertThat(getCellTargetWatts("north")).isEqualTo(20 * DEVICE_WATTS);
+    }
+
+    private long getCellTargetWatts(String region) {
+        return center.getCell(region).findEvent("E0").orElseThrow().getSpec().getTargetWatts();
+    }
+
     /** A region has answered the rebalancer, and can be cut off before the new share reaches it. */
     private void rebalanceRandomShares() {
         EventRecord event = center.state
@@ -167,10 +209,7 @@ class ApprovalThresholdPropertyTest {
         regions.removeIf(region -> EventTable.isUndelivered(event.getSharesOrThrow(region))
                 || EventTable.isClosed(event.getSharesOrThrow(region))
                 || event.getSharesOrThrow(region).getIsOutOfScope());
-        if (regions.size() < 2
-                || center.nowMillis >= event.getEndMillis()
-                || DeferredIncreases.hasDeferredIncrease(event)
-                || random.nextInt(4) > 0) {
+        if (regions.size() < 2 || center.nowMillis >= event.getEndMillis() || random.nextInt(4) > 0) {
             return;
         }
         Collections.shuffle(regions, random);
