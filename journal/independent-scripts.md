@@ -37,6 +37,31 @@ We ran 201 scripts again, six of them adapted as above, at a load average of 200
 | `payments/preview_ignores_duration_limit` | **Failed twice.** 12 s before a limit of 90 s, the shed of 35 devices is at 80% for one round of 1 s, where 85% is required. Sampled ten times as often in one more run each, the dip was to 88%, and to 91% at 44df8a5a. So it is not new, but may be deeper. Its cause is not traced |
 | `growth/finished_events_keep_latency_and_heap_flat` | **Failed once,** and was not repeated. After 2,000 events a device's status took 1.66 times as long, where 1.5 is allowed. At 44df8a5a it was 1.40. A device's history has no pages |
 
+## At afe9ece3
+
+There are 338 scripts. At a load average of 80 to 300, 316 passed with their set-ups and assertions unchanged. The chargers' scripts ran with a model that ranks profiles by purpose,
+answers `GetCompositeSchedule` and starts its transaction. Two of the 316 lacked a verdict at first.
+`results/method_change_after_retention` needs more than the 25 minutes that we allowed. `storage/corrupt_manifest_loses_records` could not make its damaged node the leader in one run of three; we did not trace that. The other 22:
+
+| Script | Cause | Outcome |
+|---|---|---|
+| `season/revision_explained_as_conflict` | **A [bug](bugs/revision-listed-as-conflict.md)** that was neither fixed nor listed | It passes unchanged with the fix |
+| `results/import_counts_conflicting_row` | **A [bug](bugs/hidden-row-reported-as-counted.md)** that was listed | It passes unchanged at 6516ec9a |
+| `payments/move_before_cancelled_event_unpaid`, `move_interval_paid_wrongly`, `split_row_near_move` | A destination cannot curtail in the interval of a move, and long rows stay whole | `fault-tests/moved_payments.py` passed, with 61 intervals of moved devices. It has each of their groups of devices, and requires the one payer or the exact energy as they did |
+| `payments/restored_source_pays_move_twice`, `restored_source_after_cancel_pays_once` | The same, and the parameter `region` is gone | Both pass if the destination curtails from the move's `effective_at`. The restore now takes the archive's newer log, so the restored source knows of the move |
+| `connectors/openadr_operator_amend_outlasts_step` | It requires that the next step undoes an operator's earlier end, which was [a bug](bugs/amend-changes-more-than-it-names.md) | It passes with that one **expectation reversed**, as in `AmendmentTest.runsNoStepAfterAnOperatorsEarlierEnd` |
+| `environment/unrelated_columns_refuse_file` | One address can also be read as a row | It passes if it **expects that message**, and then imports with the row count |
+| `dispatch/rebalancing_drains_a_region`, `overload/faulty_meter_readings` | The guard on a target now uses the forecast capacity: 0.408 MW for a target of 1.080, and 0.677 for 1.397 | Both pass with `confirm` |
+| `ledger/home_energy_omits_unread_meter` | A home's second meter needs a start | It passes with one |
+| `operations/backup_of_disk_copy_credits_twice` | `backup restore` refuses the backup of a disk copy, which has diverged from the archive | It passes with the `archive restore` that the refusal names. We did not run `--ignore-archive`, which needs a backup of every site |
+| `operations/upgrade_diverges_replicas` | It lacks a step of the upgrade | It passes with an archive location and new bundles |
+| `consensus/election_skips_joint_consensus` | The leader adds a running node itself | It passes if the cut precedes the node's start |
+| `inputs/openadr_deleted_event_resumes` | A gap has a restore window, and a cut-off region runs its logged steps | It passes with a window of 1 s, and a gap of 45 s within which the link heals |
+| `results/moved_device_keeps_old_meter_range` | `--owner-region` is gone | It passes without the option |
+| `dispatch/battery_command_has_no_power_limit`, `recovery/second_upgrade_restores_abandoned_history` | They read pages of the manual that have moved | Both pass with the new paths |
+| `recovery/connector_misses_restored_nodes`, `premises_partitions_lost_in_archive_move` | The same, and each procedure has a new step | They pass with the connector's new bundle and no restart, and with `archive adopt` |
+| `storage/shorter_retention_frees_no_full_disk` | Nodes now [refuse readings](bugs/readings-fill-every-disk.md) before their disks are full, and do not exit | It passes with 12 MiB above the reserve, and a refused import as its precondition |
+
 ## At a889b3c2
 
 | Script | Commit | Runs that passed |
