@@ -20,15 +20,11 @@ public final class ProgramNames {
         Checks.checkInput(
                 DeviceIdTable.isValidId(name),
                 "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
-        Set<String> definedNames = new TreeSet<>();
+        Set<String> storedNames = new TreeSet<>(Set.of(ProgramRate.DEFAULT_PROGRAM));
         replica.readCurrentState(state -> state.getPolicies().listPrograms())
-                .forEach(program -> definedNames.add(program.getName()));
-        List<String> matches = listMatches(definedNames, name);
-        if (matches.isEmpty()) {
-            Set<String> ratedNames = new TreeSet<>(Set.of(ProgramRate.DEFAULT_PROGRAM));
-            replica.readState(CenterState::getLedger).listRates().forEach(rate -> ratedNames.add(rate.getProgram()));
-            matches = listMatches(ratedNames, name);
-        }
+                .forEach(program -> storedNames.add(program.getName()));
+        replica.readState(CenterState::getLedger).listRates().forEach(rate -> storedNames.add(rate.getProgram()));
+        List<String> matches = listMatches(storedNames, name);
         Checks.checkInput(matches.size() <= 1, "program=%s can be any of %s".formatted(name, matches));
         return matches.isEmpty() ? name : matches.getFirst();
     }

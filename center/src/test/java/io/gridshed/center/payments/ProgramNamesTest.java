@@ -1,0 +1,35 @@
+package io.gridshed.center.payments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.center.service.ProgramNames;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.UpdateProgram;
+import org.junit.jupiter.api.Test;
+
+/** Release 0.2.0 could store names that differ only in letter case. */
+class ProgramNamesTest {
+    private final LedgerFixture center = new LedgerFixture();
+
+    @Test
+    void prefersAnExactRateNameToAProgramInAnotherLetterCase() {
+        center.setRate("heating", 0, "0", "1", "0");
+        defineProgram("Heating");
+        defineProgram("Default");
+
+        for (String name : new String[] {"heating", "Heating", "default", "Default"}) {
+            assertThat(ProgramNames.resolveName(center.replica, name)).isEqualTo(name);
+        }
+        assertThatThrownBy(() -> ProgramNames.resolveName(center.replica, "DEFAULT"))
+                .hasMessageContaining("can be any of [Default, default]");
+    }
+
+    private void defineProgram(String name) {
+        center.replica.appendEntry(CenterEntry.newBuilder()
+                .setRequest(OperatorRequest.newBuilder()
+                        .setRequestId(name)
+                        .setUpdateProgram(UpdateProgram.newBuilder().setName(name))));
+    }
+}
