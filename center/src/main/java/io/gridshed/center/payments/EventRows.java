@@ -4,6 +4,7 @@ import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.payments.HomeMeasurements;
+import io.gridshed.core.payments.ShedScale;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -112,7 +113,7 @@ final class EventRows {
                                     row,
                                     getProgram(row.participant()),
                                     isMeasured,
-                                    row.countMeasuredIntervals(parameters));
+                                    ShedScale.computeScale(row, parameters)::scaleShed);
                         } else {
                             homes.addPremisesRow(row, getProgram(row.participant()), isMeasured);
                         }

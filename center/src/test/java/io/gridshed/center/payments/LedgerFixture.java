@@ -180,7 +180,7 @@ final class LedgerFixture implements ResultSource {
                 .build()));
     }
 
-    /** Each row is "DEVICE HOME WH", where WH can be "control" or "missing". A fourth field is the number of the 12 intervals that are missing. A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
+    /** Each row is "DEVICE HOME WH", where WH can be "control" or "missing". A fourth field is the number of the 12 intervals that are missing, and further ones are the commands. A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
     void publishResult(String eventId, BaselineMethod method, String... rows) {
         publishVersion(eventId, method, MeterSource.DEVICES, rows);
     }
@@ -309,6 +309,10 @@ final class LedgerFixture implements ResultSource {
                                 fields.get(1),
                                 "treated",
                                 isTreated,
+                                "commands",
+                                fields.size() > 4
+                                        ? String.join(" ", fields.subList(4, fields.size()))
+                                        : "curtail@" + FIRST_DAY + "#1",
                                 "excludedIntervals",
                                 List.of()),
                         "shedWh",

@@ -64,19 +64,16 @@ public final class HomeMeasurements {
 
     /** @param isMeasured whether {@code row} has an interval with a reading and a baseline */
     public void addDeviceRow(ResultRow row, String program, boolean isMeasured) {
-        addDeviceRow(row, program, isMeasured, /* measuredCount= */ 0);
+        addDeviceRow(row, program, isMeasured, LongUnaryOperator.identity());
     }
 
-    /** @param measuredCount the number of such intervals, or 0 to leave the row's weight among the home's programs unscaled */
-    public void addDeviceRow(ResultRow row, String program, boolean isMeasured, int measuredCount) {
+    /** @param scaleShed converts the row's shed to its weight among the home's programs; see {@link ShedScale} */
+    public void addDeviceRow(ResultRow row, String program, boolean isMeasured, LongUnaryOperator scaleShed) {
         Participant device = row.participant();
         MeasuredRow common = MeasuredRow.newBuilder()
                 .setIsMeasured(isMeasured)
                 .setHasMissingReadings(device.treated() && (!isMeasured || row.missingIntervalCount() > 0))
                 .build();
-        LongUnaryOperator scaleShed = shedWh -> measuredCount == 0
-                ? shedWh
-                : Math.floorDiv(shedWh * (measuredCount + row.missingIntervalCount()), measuredCount);
         addParticipant(
                 device,
                 program,
