@@ -33,3 +33,5 @@ A correction of net energy whose exports precede its imports by a whole batch mu
 A later independent test sent a corrected import alone, over net energy that had superseded an export of 5 kWh. The export counted again: -4,300 Wh instead of 700, as in 44df8a5a.
 The region now rejects that row unless the same batch corrects the export too (`revivesNoSupersededExportByACorrectedImportAlone`).
 Ignoring a superseded export on every read would be simpler, but would change the audit of a published result. A plain import still ranks each direction by its own newest revision.
+
+That has a cost, which the next test found: a file with all imports before all exports is refused for such meters if the two are in different batches, as with 70,000 meters. It must be sorted by meter. We kept the refusal, since the wrong value was silent.

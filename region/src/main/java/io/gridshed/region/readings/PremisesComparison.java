@@ -264,7 +264,7 @@ final class PremisesComparison {
                         register.streamSupersededExports(grid.getInterval(startMillis), grid.getInterval(endMillis))
                                         .allMatch(exportIntervals::contains)
                                 ? null
-                                : "has net energy that superseded an export. Send its export too";
+                                : "has net energy that superseded an export. Send its export too, in the same row or the next";
             }
         };
         List<SeriesChunk> parts = new ArrayList<>();

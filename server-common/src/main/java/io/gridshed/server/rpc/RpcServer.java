@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 public final class RpcServer implements AutoCloseable {
     static final int MAX_MESSAGE_BYTES = 64 << 20;
 
+    private static final int CLOSE_TIMEOUT_SECONDS = 10;
+
     private final Server server;
     private final ExecutorService executor;
 
@@ -66,6 +68,13 @@ public final class RpcServer implements AutoCloseable {
     @Override
     public void close() {
         server.shutdownNow();
+        try {
+            // A call that the executor rejects or interrupts on an open connection fails with a status that no caller
+            // retries.
+            server.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         executor.shutdownNow();
     }
 }

@@ -2,6 +2,7 @@ package io.gridshed.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
 import io.gridshed.client.config.ClusterConfig;
@@ -12,6 +13,7 @@ import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
@@ -31,7 +33,10 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +70,46 @@ class SiteClientTest {
     void closeResources() throws Exception {
         for (AutoCloseable resource : resources) {
             resource.close();
+        }
+    }
+
+    @Test
+    void failsEveryCallToAStoppingNodeAsRetryable() throws Exception {
+        var answerCount = new AtomicInteger();
+        BindableService service = () -> ServerServiceDefinition.builder("Test")
+                .addMethod(GET_NAME, ServerCalls.asyncUnaryCall((request, observer) -> {
+                    answerCount.incrementAndGet();
+                    observer.onNext(request);
+                    observer.onCompleted();
+                }))
+                .build();
+        for (String nodeId : List.of("north-1", "north-2", "north-3", "center-2", "center-3")) {
+            answerCount.set(0);
+            try (var channels =
+                            new RpcChannels(config, config.getNode("center-1"), secrets, new SimpleMeterRegistry());
+                    var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+                List<Future<Status>> failures;
+                try (var _ = RpcServer.startServer(config.getNode(nodeId), secrets, List.of(service))) {
+                    failures = Stream.generate(
+                                    () -> callers.submit(() -> callUntilFailure(channels.getChannel(nodeId))))
+                            .limit(200)
+                            .toList();
+                    await().atMost(LONG_TIMEOUT).until(() -> answerCount.get() > 1000);
+                }
+                for (Future<Status> failure : failures) {
+                    assertThat(failure.get()).matches(SiteClient::isRetryable);
+                }
+            }
+        }
+    }
+
+    private static Status callUntilFailure(Channel channel) {
+        try {
+            while (true) {
+                ClientCalls.blockingUnaryCall(channel, GET_NAME, CallOptions.DEFAULT, StringValue.getDefaultInstance());
+            }
+        } catch (StatusRuntimeException e) {
+            return e.getStatus();
         }
     }
 
