@@ -47,7 +47,6 @@ def divide_row(evidence: Json, row: Json) -> list[RowPart]:
             has_joined=payee["treated"] and payee.get("home_id") != participant.get("home_id"),
             is_measured=has_reading or owned_count == 0 or row["shed_wh"] != 0,
             is_shared="several_regions" in row["flags"],
-            earns_credits="ineligible" not in row["flags"] or not payee["treated"],
         )
         for payee in [own, *others]
     ]
@@ -83,8 +82,6 @@ def compute_expected_payments(history: History, ledger: Json, is_premises: bool)
     for (event_id, home_id), home_parts in parts.items():
         shed_wh = compute_premises_shed(home_parts) if is_premises else sum_device_shed(home_parts)
         events[event_id].rows += [(home_id, program, program_wh) for program, program_wh in shed_wh.items()]
-        credited_programs = {part.program for part in home_parts if part.earns_credits}
-        events[event_id].ineligible_payees |= {(home_id, program) for program in shed_wh.keys() - credited_programs}
 
     def get_account(home_id: str, time: float) -> str:
         return accounts[home_id].get(max((start for start in accounts[home_id] if start <= time), default=0), "")

@@ -8,6 +8,6 @@
 
 **Fix.** The start of pre-cooling is recorded like the event's start, before the next entry of any kind. An event without a window has `has_precooling` only if a pre-cooling period began before its cancel.
 
-**Cost.** If a thermostat did pre-cool, a device that never confirms the cancel still earned the credit, until [a later fix](unconfirmed-command-earns-credit.md).
+**Cost.** If a thermostat did pre-cool, a device that never confirms the cancel still earns the credit: it may have been curtailed. [A fix for that failed](unconfirmed-command-earns-credit.md).
 
 **Test.** `CancelledEventCreditTest`.

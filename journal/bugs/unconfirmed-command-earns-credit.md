@@ -1,4 +1,4 @@
-# A command that was never confirmed earned the credits
+# A command that was never confirmed earns the credits (open)
 
 **Found by** reading the [roster](../event-roster.md), and then reproduced on the state machine.
 
@@ -6,15 +6,15 @@
 
 **Cause.** Every device with a curtailment period took part. A period says only that the device may have been curtailed.
 
-**Fix.** Both arms have one rule: the device was eligible at a start or a round. A device that was only selected in advance keeps its row and its shed, and has the flag `ineligible`. If a reading of the window reports a curtailment, it earns the credits after all. Another eligible device of the home earns them too.
+**Attempt.** In 552a4158, a device that was only selected in advance, and was eligible at no start or round, had the flag `ineligible`. It earned no credit unless a reading of the window reported a curtailment.
 
 | Option | Verdict |
 |---|---|
 | No row for such a device | Its period takes intervals from other events, whose shares would no longer sum to one, and its real shed would be unpaid |
 | Credit if its shed is positive | Noise would pay about half of the devices that never got the command |
 | Log the confirmation of every command | More entries on the log that carries cancels, and a lost acknowledgement still looks like a lost command |
-| The flag, with the reading's status as evidence | Chosen |
+| The flag, with the reading's status as evidence | Built, and removed: [homes that obeyed lost their credits](curtailed-home-loses-credits.md) |
 
-**Cost.** An offline device that obeyed earns its credits only with its own upload, and not if an import without statuses came first, or the event is settled on premises meters by then. Events that began before the upgrade have no such flag.
+**Left to try.** Withhold a credit only on positive evidence: a logged opt-out that precedes the device's own start, or statuses that report no curtailment for the window and the ramp-in.
 
-**Test.** `UnconfirmedCommandCreditTest`. The black-box test's model of payments follows the flag.
+**Test.** The three `paysNoCredit` tests of `UnconfirmedCommandCreditTest` are expected to fail.

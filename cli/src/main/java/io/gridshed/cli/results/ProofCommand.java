@@ -164,6 +164,10 @@ final class ProofCommand extends OperatorCommand {
                     format,
                     OffsetDateTime.ofInstant(parameters.computeIntervalStart(offset), parameters.timeZone()),
                     share.ownWeight() == 0
+                                    || proof.row()
+                                            .participant()
+                                            .excludesPauseRow(
+                                                    offset, offset + intervalCount, parameters.resolveEventFacts())
                             ? "excluded"
                             : offset >= windowCount
                                             && Participant.isHalfSettled(offset, offset + intervalCount, settledEnd)

@@ -227,8 +227,6 @@ public final class EventParticipants implements ParticipantPages {
             excluded = IntervalRange.fromRangeSet(remaining);
         }
         ownership.addExclusions(lost, intervalShares);
-        boolean isIneligible = roster.getIneligibleDevices().contains(deviceIndex)
-                && !reported.hasCurtailedReading(deviceIndex, excluded);
         boolean hasShares = parameters.resolveMethodVersion() >= 4;
         return new Participant(
                 member.deviceId(),
@@ -250,7 +248,7 @@ public final class EventParticipants implements ParticipantPages {
                         ? ImmutableList.copyOf(Iterables.concat(
                                 enrolled.listOtherHomes(), treatedHomes.listOtherPrograms(deviceIndex)))
                         : null,
-                (hasShares && isIneligible) ? Boolean.TRUE : null);
+                /* ineligible= */ null);
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {

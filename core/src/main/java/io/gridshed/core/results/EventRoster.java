@@ -61,7 +61,6 @@ final class EventRoster {
     private final VerificationParameters parameters;
     private final RoaringBitmap treated;
     private final RoaringBitmap participants;
-    private final RoaringBitmap ineligible;
     private final ImmutableListMultimap<Integer, EligibleSet> eligibleSetsByPage;
     private final ImmutableListMultimap<Integer, PeriodCohort> cohortsByPage;
 
@@ -99,18 +98,14 @@ final class EventRoster {
                 PeriodCohort::devices);
 
         participants = RoaringBitmap.or(event.selectedDevices(), strata.getCandidates());
-        RoaringBitmap eligible =
-                RoaringBitmap.or(eligibleSets.stream().map(EligibleSet::devices).iterator());
         if (!entries.isEmpty()) {
-            participants.and(RoaringBitmap.or(
-                    eligible,
-                    RoaringBitmap.and(event.selectedDevices(), event.periods().devices())));
+            RoaringBitmap eligible = RoaringBitmap.or(
+                    eligibleSets.stream().map(EligibleSet::devices).iterator());
+            eligible.or(
+                    RoaringBitmap.and(event.selectedDevices(), event.periods().devices()));
+            participants.and(eligible);
         }
         treated = RoaringBitmap.and(event.selectedDevices(), participants);
-        ineligible = migratedLogIndex > 0 ? new RoaringBitmap() : RoaringBitmap.andNot(treated, eligible);
-        event.changes().stream()
-                .filter(change -> change.notBeforeMillis() <= change.timeMillis())
-                .forEach(change -> ineligible.andNot(change.addedDevices()));
         firstLogIndex = LongStream.concat(
                         event.changes().stream()
                                 .filter(change -> !change.addedDevices().isEmpty())
@@ -123,11 +118,6 @@ final class EventRoster {
 
     RoaringBitmap getTreatedDevices() {
         return treated;
-    }
-
-    /** Returns the treated devices that were only selected in advance, and were eligible at no start or later round. */
-    RoaringBitmap getIneligibleDevices() {
-        return ineligible;
     }
 
     /** Returns both arms. */

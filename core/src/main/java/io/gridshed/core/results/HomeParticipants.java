@@ -212,13 +212,12 @@ public final class HomeParticipants implements ParticipantPages {
     }
 
     /** Returns the further homes and programs of the home's participants. The revenue meter cannot divide the shed among them. */
-    private List<OtherHome> listOtherHomes(
-            int[] devices, DeviceRecord record, boolean isIneligible, Int2ObjectMap<RosterMember> members) {
+    private List<OtherHome> listOtherHomes(int[] devices, DeviceRecord record, Int2ObjectMap<RosterMember> members) {
         return IntStream.of(devices)
                 .filter(roster.getParticipants()::contains)
                 .mapToObj(members)
                 .flatMap(member -> member.enrollments().stream())
-                .filter(enrollment -> !enrollment.hasSamePayee(record) || (isIneligible && !enrollment.isTreated()))
+                .filter(enrollment -> !enrollment.hasSamePayee(record))
                 .map(enrollment -> new Enrollment(
                                 enrollment.record(), enrollment.isTreated(), RosterMember.NO_INTERVALS)
                         .toOtherHome())
@@ -250,8 +249,6 @@ public final class HomeParticipants implements ParticipantPages {
                 listChangedIntervals(
                         record.getHomeId(), member.isTreated() ? selected : devices, member.isTreated(), members)));
         ownership.addExclusions(unowned, intervalShares);
-        boolean isIneligible =
-                member.isTreated() && IntStream.of(selected).allMatch(roster.getIneligibleDevices()::contains);
         return new Participant(
                 member.deviceId(),
                 firstIndex,
@@ -276,7 +273,7 @@ public final class HomeParticipants implements ParticipantPages {
                                 .map(units::findUnit)
                                 .orElse(null),
                 record.getProgram(),
-                listOtherHomes(devices, record, isIneligible, members),
-                isIneligible ? Boolean.TRUE : null);
+                listOtherHomes(devices, record, members),
+                /* ineligible= */ null);
     }
 }

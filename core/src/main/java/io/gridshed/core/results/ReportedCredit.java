@@ -2,7 +2,6 @@ package io.gridshed.core.results;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.RangeSet;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.RegionEvent;
@@ -15,20 +14,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
-/** What the statuses of one page's readings show of an event, where the control log does not tell whether a device obeyed it. */
+/**
+ * Finds the intervals of one page in which a device obeyed an event of format version 4 or earlier, although its log has no period for
+ * them. That version logged no confirmations, so only the status of a reading shows that a device had missed a command.
+ */
 final class ReportedCredit {
     private final RegionEvent event;
     private final int windowCount;
     private final Supplier<Optional<ReadingBlock>> block;
-    private final ReadingLoader statusLoader;
 
     /** @param statusLoader returns blocks with applied indexes */
     ReportedCredit(RegionEvent event, int windowCount, int firstIndex, ReadingLoader statusLoader) {
         this.event = event;
         this.windowCount = windowCount;
-        this.statusLoader = statusLoader;
         block = Suppliers.memoize(() -> windowCount > 0 && hasAssumedConfirmations(event)
                 ? Optional.ofNullable(statusLoader.loadReadings(
                         firstIndex, firstIndex + Verifier.PAGE_SIZE, new IntervalRange(0, windowCount)))
@@ -43,25 +42,7 @@ final class ReportedCredit {
         });
     }
 
-    /** Returns whether a reading of the window, outside the {@code excluded} intervals, reports a curtailment. */
-    boolean hasCurtailedReading(int deviceIndex, List<IntervalRange> excluded) {
-        RangeSet<Integer> excludedOffsets = IntervalRange.toRangeSet(excluded);
-        // A page of a long event's statuses is large, and few of its devices are asked for.
-        return Optional.ofNullable(
-                        windowCount == 0
-                                ? null
-                                : statusLoader.loadReadings(
-                                        deviceIndex, deviceIndex + 1, new IntervalRange(0, windowCount)))
-                .filter(readings -> IntStream.range(0, windowCount)
-                        .anyMatch(offset -> readings.getCurtailedSeconds(deviceIndex, offset) > 0
-                                && !excludedOffsets.contains(offset)))
-                .isPresent();
-    }
-
     /**
-     * Returns the intervals in which a device obeyed an event of format version 4 or earlier, although its log has no period for them.
-     * That version logged no confirmations.
-     *
      * @param shares the treated device's, by the log
      * @param unowned the intervals that belong to another region
      */

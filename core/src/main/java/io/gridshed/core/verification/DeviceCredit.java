@@ -11,6 +11,7 @@ import java.util.List;
  */
 final class DeviceCredit {
     private final Positions eventPositions;
+    private final EventFacts facts;
     private final boolean[] isExcluded;
     private final long[] ownWeights;
     private final long[] totalWeights;
@@ -19,7 +20,8 @@ final class DeviceCredit {
     private Positions positions;
     private int overrunStart;
 
-    DeviceCredit(Positions eventPositions, int adjustedCount) {
+    DeviceCredit(Positions eventPositions, int adjustedCount, EventFacts facts) {
+        this.facts = facts;
         this.eventPositions = eventPositions;
         positions = eventPositions;
         isExcluded = new boolean[eventPositions.measuredCount()];
@@ -52,7 +54,12 @@ final class DeviceCredit {
         for (IntervalRange row : rowOffsets) {
             IntervalRange range = convertOffsets(row.start(), row.end());
             positions = positions.includeRow(range);
-            setShare(participant.computeShare(row.start(), row.end()));
+            if (participant.excludesPauseRow(row.start(), row.end(), facts)) {
+                Arrays.fill(isExcluded, range.start(), range.end(), true);
+                setShare(IntervalShare.createExclusion(row));
+            } else {
+                setShare(participant.computeShare(row.start(), row.end()));
+            }
         }
         overrunStart = positions.windowEnd();
         int settledEnd = participant.findSettledEnd(eventPositions.countWindowIntervals());

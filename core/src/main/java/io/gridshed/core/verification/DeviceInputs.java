@@ -38,7 +38,7 @@ final class DeviceInputs {
         parameters = verifier.parameters;
         resource = verifier.resource;
         positions = verifier.methodCalendar.positions;
-        credit = new DeviceCredit(positions, parameters.countAdjustedIntervals());
+        credit = new DeviceCredit(positions, parameters.countAdjustedIntervals(), parameters.resolveEventFacts());
         comparedRange = parameters.computeComparedRange();
         methodProfiles = new ProfileBuilder(verifier.methodCalendar, readings);
         averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);

@@ -198,6 +198,27 @@ public record Participant(
                 : IntervalShare.combineShares(resolveIntervalShares(), start, end);
     }
 
+    /**
+     * Returns whether the reading from {@code start} to {@code end}, exclusive, lies between two occurrences, and the device missed
+     * the pause for less than half of it. A reading that another event shares is settled, so that its shares sum to one.
+     */
+    public boolean excludesPauseRow(int start, int end, EventFacts facts) {
+        List<IntervalRange> occurrences = facts.occurrences();
+        if (occurrences == null
+                || start < 0
+                || end > occurrences.getLast().end()
+                || occurrences.stream().anyMatch(range -> range.countIntervalsWithin(start, end) > 0)) {
+            return false;
+        }
+        int excludedCount = excludedIntervals.stream()
+                .mapToInt(range -> range.countIntervalsWithin(start, end))
+                .sum();
+        IntervalShare share = computeShare(start, end);
+        return !isHalfSettled(start, end, end - excludedCount)
+                && share.followsPeriods()
+                && share.ownWeight() == share.totalWeight();
+    }
+
     /** Returns the offset at which the settled intervals end: {@code windowCount}, or the end of an overrun. */
     public int findSettledEnd(int windowCount) {
         int endOffset = windowCount;

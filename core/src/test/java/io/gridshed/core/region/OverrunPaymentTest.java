@@ -76,6 +76,35 @@ class OverrunPaymentTest {
     @ParameterizedTest
     @CsvSource({"61, 120", "280, 300", "500, 360"})
     void paysAnOfflineDeviceForAGapUntilItConfirms(int confirmationSeconds, long expectedShedWh) {
+        runEventWithAmendedGap(confirmationSeconds);
+
+        assertThat(computeShedWh("A", 360)).isEqualTo(expectedShedWh);
+    }
+
+    /** One row covers the gap, and has 100 Wh of shed or of rebound. */
+    @ParameterizedTest
+    @CsvSource({"61, 460, 120", "180, 460, 120", "240, 460, 120", "300, 260, 220", "500, 260, 220"})
+    void settlesALongRowInAGapOnlyIfTheDeviceMissedHalfOfIt(int confirmationSeconds, int rowWh, long expectedShedWh) {
+        runEventWithAmendedGap(confirmationSeconds);
+        var readings = new DeviceReadings.Builder();
+        for (int minute = -60; minute < 60; minute++) {
+            if (minute == 2) {
+                readings.acceptReading(minute, rowWh, ReadingFlags.addIntervalCount(ReadingFlags.PRESENT, 6));
+            } else if (minute < 2 || minute >= 8) {
+                readings.acceptReading(minute, minute == 0 || minute == 1 ? 0 : 60, ReadingFlags.PRESENT);
+            }
+        }
+        region.advanceTo(toMillis(6000));
+
+        InMemoryResult result = InMemoryResult.computeResult(
+                region.createParameters("A", BaselineMethod.CONTROL_GROUP, 60),
+                region.listParticipants("A", BaselineMethod.CONTROL_GROUP, 60),
+                new InMemoryReadings(List.of(readings.buildReadings(0))));
+
+        assertThat(result.rows().getFirst().shedWh()).isEqualTo(expectedShedWh);
+    }
+
+    private void runEventWithAmendedGap(int confirmationSeconds) {
         startEvent(createSpec("A", 0, 600));
         confirmAndAdvance(60);
         region.deliverEvent(createSpecWithGap().setRevision(2));
@@ -86,8 +115,6 @@ class OverrunPaymentTest {
                 region.confirmStates(0);
             }
         }
-
-        assertThat(computeShedWh("A", 360)).isEqualTo(expectedShedWh);
     }
 
     @Test
