@@ -9,6 +9,7 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.payments.BookedEntitlements;
+import io.gridshed.core.payments.Entitlements;
 import io.gridshed.core.payments.SeasonEntitlements;
 import io.gridshed.core.payments.StoredEntitlements;
 import io.gridshed.core.payments.proto.LedgerItem;
@@ -58,6 +59,7 @@ record KeptSeasonCredits(CenterReplica replica) {
                 LedgerItem item = LedgerItem.newBuilder()
                         .setSeason(season)
                         .setIsKept(true)
+                        .setKeptRateMillis(Math.min(billedTo.toEpochMilli(), run.getRequestedMillis()) - 1)
                         .build();
                 var booked = new BookedEntitlements(ledger, ledger.listSubjectItems(item, runNumber));
                 var owed = new SeasonEntitlements();
@@ -68,6 +70,33 @@ record KeptSeasonCredits(CenterReplica replica) {
         } catch (RunWriter.FencedException e) {
             throw ProblemType.REFUSED.createException(e.toString());
         }
+    }
+
+    /**
+     * Returns the credits of {@code kept} at the rates that are now in force at its {@code kept_rate_millis}. A credit has its booked
+     * amount if that rate belongs to another season.
+     */
+    static Entitlements repriceCredits(PaymentLedger ledger, LedgerItem kept, List<Rate> rates) {
+        Map<String, Rate> ratesByProgram = new HashMap<>();
+        rates.stream()
+                .filter(rate -> rate.getStartMillis() <= kept.getKeptRateMillis())
+                .forEach(rate -> ratesByProgram.put(rate.getProgram(), rate));
+        ratesByProgram
+                .values()
+                .removeIf(rate -> !RunAttempt.resolveSeason(rate, kept.getKeptRateMillis(), ZoneOffset.UTC)
+                        .equals(kept.getSeason()));
+        var booked = new BookedEntitlements(ledger, List.of(kept));
+        var credits = new StoredEntitlements();
+        for (int bucket : booked.getBuckets()) {
+            for (LedgerLine line : booked.listLines(bucket)) {
+                Rate rate = ratesByProgram.get(line.getProgram());
+                long cents = rate == null ? line.getCreditCents() : rate.getSeasonCents();
+                if (cents > 0) {
+                    credits.addLine(line.toBuilder().setCreditCents(cents).build());
+                }
+            }
+        }
+        return credits;
     }
 
     /** Returns the credit of each program that had only one in the time in which a lost event can have started. */

@@ -230,13 +230,18 @@ final class RunAttempt {
         return basis.build();
     }
 
-    /** A season's credits follow from the events' lines, so they change only with an event that has, or had, a rate of that season. */
+    /** A season's credits follow from the events' lines, so they change only with an event that has, or had, a rate of that season, or with the rate of a kept credit. */
     private void bookSeasons(List<PastEvent> events) {
         Map<String, SeasonEntitlements> seasons = new TreeMap<>();
         ledger.listRunItems(run.getRunNumber()).stream()
                 .flatMap(item -> ledger.listSubjectItems(item, run.getRunNumber()).stream())
                 .flatMap(item -> item.getBasis().getRatesList().stream())
                 .forEach(rate -> seasons.putIfAbsent(rate.getSeason(), new SeasonEntitlements()));
+        ledger.streamRuns(run.getRunNumber())
+                .filter(RunRecord::getFollowsLostRuns)
+                .flatMap(earlier -> ledger.listRunItems(earlier.getRunNumber()).stream())
+                .filter(LedgerItem::getIsKept)
+                .forEach(kept -> seasons.putIfAbsent(kept.getSeason(), new SeasonEntitlements()));
         for (PastEvent event : events) {
             BookedEntitlements booked =
                     readBooked(LedgerItem.newBuilder().setEventId(event.eventId).build());
@@ -250,7 +255,9 @@ final class RunAttempt {
         seasons.forEach((name, owed) -> {
             LedgerItem item = LedgerItem.newBuilder().setSeason(name).build();
             BookedEntitlements booked = readBooked(item);
-            owed.addCredits(booked.filterKeptCredits());
+            ledger.listSubjectItems(item, run.getRunNumber()).stream()
+                    .filter(LedgerItem::getIsKept)
+                    .forEach(kept -> owed.addCredits(KeptSeasonCredits.repriceCredits(ledger, kept, rates)));
             writer.writeItem(item, booked, owed);
         });
     }

@@ -44,6 +44,37 @@ class KeptSeasonCreditsTest {
     }
 
     @Test
+    void adjustsAKeptCreditToABackdatedRate() throws IOException {
+        reconcileRun(",b,default,2600\n,e,default,2600\n");
+        payEvent("E2", 10);
+        center.setRate("default", 0, "0", "1", "40");
+
+        assertThat(payRun()).contains(",a,default,1500", ",b,default,1500", ",e,default,1500");
+        assertThat(payRun()).isEmpty();
+
+        center.setRate("default", 0, "0", "1", "0");
+
+        assertThat(payRun()).contains(",a,default,-4000", ",b,default,-4000", ",e,default,-4000");
+    }
+
+    @Test
+    void adjustsAKeptCreditIfTheBackdatedRateCoversOnlyLostEvents() throws IOException {
+        center.setRate("default", 2, "0", "1", "25");
+        reconcileRun(",b,default,2600\n");
+        center.setRate("default", 2, "0", "1", "40");
+
+        assertThat(payRun()).containsExactly(",b,default,1500");
+    }
+
+    @Test
+    void appliesNoRateThatStartsAfterTheLostRunsToAKeptCredit() throws IOException {
+        reconcileRun(",b,default,2600\n");
+        center.setRate("default", 8, "0", "1", "40");
+
+        assertThat(payEvent("E2", 10)).contains(",b,default,100", ",c,default,4100");
+    }
+
+    @Test
     void paysANewSeasonAfterALostEventOfTheOldOne() throws IOException {
         assertThat(payEventAfterChangeOfSeason()).contains(",b,default,2600");
     }
@@ -105,6 +136,10 @@ class KeptSeasonCreditsTest {
     private List<String> payEvent(String eventId, int day) throws IOException {
         center.createEvent(eventId, day);
         center.publishResult(eventId, "a1 a 0", "b1 b 0", "c1 c 0", "d1 d 0");
+        return payRun();
+    }
+
+    private List<String> payRun() throws IOException {
         return center.readBilling(center.completeAndApproveRun(END_DAY));
     }
 }

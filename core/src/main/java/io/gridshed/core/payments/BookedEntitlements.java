@@ -51,12 +51,6 @@ public final class BookedEntitlements implements Entitlements {
                         .toList());
     }
 
-    /** Returns the season credits that lost runs have paid. */
-    public BookedEntitlements filterKeptCredits() {
-        return new BookedEntitlements(
-                ledger, items.stream().filter(LedgerItem::getIsKept).toList());
-    }
-
     @Override
     public RoaringBitmap getBuckets() {
         return buckets;
