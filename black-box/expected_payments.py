@@ -46,7 +46,7 @@ class RowPart:
     has_joined: bool
     is_measured: bool
     is_shared: bool
-    # shed_wh, scaled from the row's measured intervals to all that it owns.
+    # shed_wh, scaled up from the row's measured time to its curtailed time.
     scaled_shed_wh: int
 
 

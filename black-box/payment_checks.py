@@ -3,6 +3,7 @@
 import csv
 import io
 import math
+import re
 from collections import Counter, defaultdict
 
 from expected_dispatch import compute_dispatch_bounds
@@ -27,20 +28,38 @@ def has_window(evidence: Json) -> bool:
     return start_s < end_s
 
 
+def compute_curtailed_s(participant: Json, times: range) -> int:
+    """Returns the whole seconds of the row's own intervals in which its commands curtail the device."""
+    periods_ms: list[tuple[int, int]] = []
+    for action, text in re.findall(r"(curtail|release)[^@ ]*@([^# ]+)#", participant.get("commands", "")):
+        time_ms = round(1000 * parse_time(text))
+        periods_ms = [(start_ms, min(end_ms, time_ms)) for start_ms, end_ms in periods_ms]
+        if action == "curtail":
+            periods_ms.append((time_ms, 1000 * times.stop))
+    overlaps_ms = (
+        min(end_ms, 1000 * (time + times.step)) - max(start_ms, 1000 * time)
+        for offset, time in enumerate(times)
+        if not is_excluded(participant, offset)
+        for start_ms, end_ms in periods_ms
+    )
+    return sum(max(0, overlap_ms) for overlap_ms in overlaps_ms) // 1000
+
+
 def divide_row(evidence: Json, row: Json) -> list[RowPart]:
     """Returns the part of each home and program that a result row names."""
     participant, others = row["participant"], row["participant"].get("other_homes", [])
     times = range(*get_window(evidence["manifest"]["parameters"]), READING_INTERVAL_S)
     owned_count = sum(not is_excluded(participant, offset) for offset in range(len(times)))
     has_reading = "insufficient_history" not in row["flags"] and row["missing_interval_count"] < owned_count
-    measured_count = owned_count - row["missing_interval_count"]
+    measured_s = (owned_count - row["missing_interval_count"]) * READING_INTERVAL_S
+    scaled_s = max(measured_s, compute_curtailed_s(participant, times))
     own = participant | {"shed_wh": row["shed_wh"] - sum(other["shed_wh"] for other in others)}
     return [
         RowPart(
             home_id=payee.get("home_id") or "device:" + participant["device_id"],
             program=payee.get("program") or "default",
             shed_wh=payee["shed_wh"],
-            scaled_shed_wh=payee["shed_wh"] * owned_count // measured_count if has_reading else payee["shed_wh"],
+            scaled_shed_wh=payee["shed_wh"] * scaled_s // measured_s if has_reading else payee["shed_wh"],
             is_treated=payee["treated"],
             is_premises=evidence["name"] == "premises_evidence",
             is_own=payee is own,
