@@ -27,6 +27,19 @@ A paused event whose next shed would outlast its 7 days is cancelled in the entr
 `RandomRevisionsTest` failed at once, because its model knew one event per document. It now follows the newest event, and asserts that the previous one had ended and was not cancelled.
 The deterministic simulation knew no event `ID-2` either, and failed in seed 14. Each amendment now declares the event that it may create, to which the same checks of gaps and cancels apply.
 
+## A paused event that is reused
+
+Final steps of 0 keep an event paused for up to 7 days, and the next dispatch inherited its "now", its requested end and its missing regions.
+
+| Option | Verdict, by reading the code and its tests |
+|---|---|
+| An event ends with its last shed | It fixes neither "now", which belongs to the document, nor a schedule, whose event has sheds left. An amendment to 0 and back would then be a new event: it would escape opt-outs and a region's cancel, find its devices in the restore window, and add the whole target to the share that a cut-off region still runs. 44df8a5a keeps such an event amendable |
+| An amend adds the missing region | A cancelled share cannot reopen, so a restored region needs a new event anyway |
+| A paused event that lacks a ready region is replaced by a later event | Built, and dropped before it landed. An independent test found that the successor curtailed 3 of 16 homes that had opted out, overwrote 9 of 9 operators' earlier ends in a race, and escaped a regional cancel in 4 of 6 attempts at 150 ms of latency. It also made `cancel-all` at a rebuilt region stop nothing |
+| **"Now" and the requested end depend on sheds alone, not on whether the event is paused or has ended** | Taken. A missing region stays missing until the paused event ends |
+
+A second attempt at the replacement must carry the opt-outs over, check the predecessor's revision at the commit, and have a region refuse the successor of an event that it has cancelled.
+
 ## Limits
 
 - A cancel at one region's own API does not reach a later event.

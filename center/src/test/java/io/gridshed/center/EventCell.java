@@ -42,6 +42,17 @@ public final class EventCell {
                                 : LocalCancel.newBuilder().addEventIds(eventId))));
     }
 
+    /** Cancels the running events with the action that ends the rebuild of a restored cell. */
+    public synchronized void interruptEvents() {
+        List<String> eventIds =
+                listRunningEvents().stream().map(EventSpec::getEventId).toList();
+        applyEntry(entry -> entry.setLocalAction(LocalAction.newBuilder()
+                .setRequestId("restore-2-" + state.getAppliedIndex())
+                .setPrincipal("restore")
+                .setReason("The cell was restored")
+                .setCancel(LocalCancel.newBuilder().addAllEventIds(eventIds))));
+    }
+
     /** Returns the events that are scheduled or running. */
     public synchronized List<EventSpec> listRunningEvents() {
         advanceTime();
@@ -80,7 +91,7 @@ public final class EventCell {
         return state.findEvent(eventId).filter(event -> !event.isOpen()).isPresent();
     }
 
-    synchronized List<LocalAuditRecord> listLocalActions(long afterSequence) {
+    public synchronized List<LocalAuditRecord> listLocalActions(long afterSequence) {
         return state.getAuditRecords(afterSequence, Integer.MAX_VALUE);
     }
 

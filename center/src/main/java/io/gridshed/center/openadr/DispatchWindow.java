@@ -13,6 +13,14 @@ import java.util.List;
  * @param nextShedMillis the start of the first occurrence that is left out, or 0 if none is
  */
 record DispatchWindow(List<EventStep> steps, long endMillis, long nextShedMillis) {
+    /** Returns the end of the last shed, or {@code nowMillis} if none remains. Final steps of 0 do not count. */
+    long computeShedEndMillis(long nowMillis) {
+        return steps.stream()
+                .filter(step -> step.getWatts() > 0)
+                .mapToLong(EventStep::getEndMillis)
+                .reduce(nowMillis, Math::max);
+    }
+
     /**
      * Never leaves out an occurrence that has begun, or the first of the event, so one that is too long makes the event invalid.
      *

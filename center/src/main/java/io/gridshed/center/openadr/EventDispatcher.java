@@ -39,6 +39,7 @@ import io.gridshed.server.registry.StepViews;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +80,7 @@ record EventDispatcher(
                             && (planner.hasPayload() || !isOnlyForTelemetry(event, planner))) {
                         planner.checkFirstRevision(modifiedMillis);
                     }
-                    if (isNewDispatch(base, planner, program)) {
+                    if (isNewDispatch(base, planner, program, modifiedMillis)) {
                         link.clearAnchorMillis();
                     }
                     setAnchors(link, planner, findEvent(base), modifiedMillis);
@@ -211,10 +212,10 @@ record EventDispatcher(
     }
 
     /**
-     * Returns whether "now" in the revision of {@code planner} stands for that revision's time, since {@code base} sheds nothing.
+     * Returns whether "now" in the revision of {@code planner} stands for that revision's time, since {@code base} is at 0 with no shed left.
      * Refuses changed sheds that would lie wholly in the past of an event that has ended.
      */
-    private boolean isNewDispatch(OpenAdrObject base, StepPlanner planner, Program program) {
+    private boolean isNewDispatch(OpenAdrObject base, StepPlanner planner, Program program, long modifiedMillis) {
         EventLink link = base.getLink();
         long anchorMillis = link.getAnchorMillis();
         if (anchorMillis == 0 || !planner.hasShed() || !planner.isAnchored()) {
@@ -224,28 +225,47 @@ record EventDispatcher(
             return true;
         }
         long nowMillis = replica.getEarliestEpochMillis();
-        if (link.getIsCancelled() || isCancelledByOperator(base) || planner.shedsAfter(anchorMillis, nowMillis)) {
+        if (link.getIsCancelled() || isCancelledByOperator(base)) {
             return false;
         }
+        StepPlanner storedPlanner;
         List<EventStep> storedSteps;
         try {
             Event stored = OpenAdrJson.parseDocument(Documents.readStoredDocument(base), Event.class);
-            storedSteps = new StepPlanner(stored, program, settings).planSteps(anchorMillis, anchorMillis);
+            storedPlanner = new StepPlanner(stored, program, settings);
+            storedSteps = storedPlanner.planSteps(anchorMillis, anchorMillis);
         } catch (InvalidInputException _) {
             // The program or its settings have changed, so the revisions are not comparable.
             return false;
         }
-        if (storedSteps.stream().allMatch(step -> step.getWatts() == 0)) {
+        List<EventStep> storedSheds = listShedSteps(storedSteps);
+        if (storedSheds.isEmpty()) {
             return true;
         }
+        List<EventStep> steps = planner.planSteps(anchorMillis, anchorMillis);
+        // A poll can see a revision long after it was written.
+        long writtenMillis = Math.min(modifiedMillis, nowMillis);
+        if (writtenMillis < storedSteps.getLast().getEndMillis()
+                && !storedPlanner.shedsAfter(anchorMillis, writtenMillis)) {
+            // A revision that repeats the past sheds, and at most appends remaining ones, edits that dispatch.
+            List<EventStep> sheds = listShedSteps(steps);
+            return !sheds.equals(storedSheds)
+                    && !(Collections.indexOfSubList(sheds, storedSheds) == 0
+                            && planner.shedsAfter(anchorMillis, writtenMillis));
+        }
         checkInput(
-                findEvent(base)
+                planner.shedsAfter(anchorMillis, nowMillis)
+                        || findEvent(base)
                                 .filter(event -> EventTable.hasEnded(event, nowMillis))
                                 .isEmpty()
-                        || storedSteps.equals(planner.planSteps(anchorMillis, anchorMillis)),
+                        || storedSteps.equals(steps),
                 "Every interval that sheds has already ended, since the start 0001-01-01 stands for %s; send an absolute start"
                         .formatted(Instant.ofEpochMilli(anchorMillis)));
         return false;
+    }
+
+    private static List<EventStep> listShedSteps(List<EventStep> steps) {
+        return steps.stream().filter(step -> step.getWatts() > 0).toList();
     }
 
     /** Stores the times on which the steps depend besides the document. An amendment moves neither, but restarts an open-ended shed that has ended. */
@@ -313,7 +333,8 @@ record EventDispatcher(
         if (next != null && (current == null || isPausedTooLong(current, next, nowMillis))) {
             long startMillis = Math.max(nowMillis, next.getStartMillis());
             var window = DispatchWindow.selectSteps(steps, startMillis, nowMillis);
-            link.setNextShedMillis(window.nextShedMillis()).setRequestedEndMillis(window.endMillis());
+            link.setNextShedMillis(window.nextShedMillis())
+                    .setRequestedEndMillis(window.computeShedEndMillis(nowMillis));
             prepareCreation(operation, OpenAdrTable.getNextEventId(object), event, program, window, startMillis);
             if (operation.hasCreateEvent()
                     && isCancelledInEveryRegion(
@@ -336,7 +357,8 @@ record EventDispatcher(
             DispatchWindow window = steps.isEmpty()
                     ? new DispatchWindow(steps, current.getEndMillis(), 0)
                     : DispatchWindow.selectSteps(steps, startMillis, nowMillis);
-            link.setNextShedMillis(window.nextShedMillis()).setRequestedEndMillis(window.endMillis());
+            link.setNextShedMillis(window.nextShedMillis())
+                    .setRequestedEndMillis(window.computeShedEndMillis(nowMillis));
             AmendEvent.Builder amend = operation
                     .getAmendEventBuilder()
                     .setEventId(current.getEventId())
