@@ -127,10 +127,7 @@ final class PaymentViews {
                 "Nothing is owed any more: the account, the program, the rate or the result has changed.";
             case PARTICIPATION_SEASON -> credit + " for taking part in the season.";
             case PARTICIPATION_CONTROL, PARTICIPATION_TREATED ->
-                (line.getIsIneligible()
-                                ? "No credit, because no device could be curtailed. "
-                                : credit + " for taking part. ")
-                        + explainEnergy(line, requireNonNull(pool));
+                credit + " for taking part. " + explainEnergy(line, requireNonNull(pool));
         };
     }
 

@@ -154,7 +154,6 @@ public final class HomeMeasurements {
                 .setHomeId(line.getHomeId())
                 .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
                 .setIsMeasured(true)
-                .setEarnsCredits(!line.getIsIneligible())
                 .setShedWh(line.getMeasuredWh());
     }
 
@@ -274,7 +273,6 @@ public final class HomeMeasurements {
                                         ? Participation.PARTICIPATION_TREATED
                                         : Participation.PARTICIPATION_CONTROL)
                         .setMeasuredWh(measuredWh + sum.getLostShedWh())
-                        .setIsIneligible(!sum.getEarnsCredits())
                         .build(),
                 sum.getIsTreated() && !isMeasured && sum.getLostShedWh() == 0,
                 isEstimated);
@@ -284,16 +282,14 @@ public final class HomeMeasurements {
         addProgramRow(
                 program,
                 row.setHomeId(resolveHomeId(participant.homeId(), participant.deviceId()))
-                        .setIsTreated(participant.treated())
-                        .setEarnsCredits(participant.earnsCredits()));
+                        .setIsTreated(participant.treated()));
     }
 
     private void addOtherHome(Participant participant, OtherHome other, MeasuredRow.Builder row) {
         addProgramRow(
                 other.program(),
                 row.setHomeId(resolveHomeId(other.homeId(), participant.deviceId()))
-                        .setIsTreated(other.treated())
-                        .setEarnsCredits(participant.earnsCredits() || !other.treated()));
+                        .setIsTreated(other.treated()));
     }
 
     private void addProgramRow(String program, MeasuredRow.Builder row) {

@@ -48,7 +48,7 @@ public final class SeasonEntitlements implements Entitlements {
         for (SeasonEvent event : events) {
             for (LedgerLine line : event.participants.listLines(bucket)) {
                 Long cents = event.centsByProgram.get(line.getProgram());
-                if (cents != null && !line.getIsIneligible()) {
+                if (cents != null) {
                     credits.add(line.toBuilder()
                             .clearMeasuredWh()
                             .clearCreditedWh()

@@ -247,8 +247,7 @@ public final class EventParticipants implements ParticipantPages {
                 hasShares
                         ? ImmutableList.copyOf(Iterables.concat(
                                 enrolled.listOtherHomes(), treatedHomes.listOtherPrograms(deviceIndex)))
-                        : null,
-                /* ineligible= */ null);
+                        : null);
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {

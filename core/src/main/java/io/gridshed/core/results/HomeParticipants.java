@@ -273,7 +273,6 @@ public final class HomeParticipants implements ParticipantPages {
                                 .map(units::findUnit)
                                 .orElse(null),
                 record.getProgram(),
-                listOtherHomes(devices, record, members),
-                /* ineligible= */ null);
+                listOtherHomes(devices, record, members));
     }
 }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param unit the devices that were randomized together with this one; null if there is none, and before method version 4
  * @param program empty if the device has none; null before method version 4
  * @param otherHomes null before format version 4
- * @param ineligible true if the row has {@link ResultFlag#INELIGIBLE}, and otherwise null
  */
 public record Participant(
         String deviceId,
@@ -39,8 +38,7 @@ public record Participant(
         @Nullable List<CurtailedSpan> curtailedSpans,
         @Nullable UnitSpan unit,
         @Nullable String program,
-        @Nullable List<OtherHome> otherHomes,
-        @Nullable Boolean ineligible) {
+        @Nullable List<OtherHome> otherHomes) {
     public static final String BATTERY_TYPE = "battery";
 
     /** The {@code deviceType} and {@code metering} of a home, which has the identifier and index of its first device. */
@@ -73,8 +71,7 @@ public record Participant(
                 List.of(),
                 /* unit= */ null,
                 /* program= */ "",
-                List.of(),
-                /* ineligible= */ null);
+                List.of());
     }
 
     /** Describes a member of a market resource, or a sum of members. It is credited whichever its arm. */
@@ -96,8 +93,7 @@ public record Participant(
                 List.of(),
                 /* unit= */ null,
                 /* program= */ "",
-                List.of(),
-                /* ineligible= */ null);
+                List.of());
     }
 
     public Participant withUnit(@Nullable UnitSpan newUnit) {
@@ -117,8 +113,7 @@ public record Participant(
                 curtailedSpans,
                 newUnit,
                 program,
-                otherHomes,
-                ineligible);
+                otherHomes);
     }
 
     public Participant withMetering(String newMetering) {
@@ -138,8 +133,7 @@ public record Participant(
                 curtailedSpans,
                 unit,
                 program,
-                otherHomes,
-                ineligible);
+                otherHomes);
     }
 
     public Participant withOtherHomes(List<OtherHome> newOtherHomes) {
@@ -159,16 +153,11 @@ public record Participant(
                 curtailedSpans,
                 unit,
                 program,
-                newOtherHomes,
-                ineligible);
+                newOtherHomes);
     }
 
     public List<OtherHome> resolveOtherHomes() {
         return otherHomes == null ? List.of() : otherHomes;
-    }
-
-    public boolean earnsCredits() {
-        return !Boolean.TRUE.equals(ineligible);
     }
 
     public boolean hasContradictedMeters() {

@@ -137,8 +137,7 @@ class HomeMeasurementsTest {
                 List.of(),
                 /* unit= */ null,
                 PROGRAM,
-                otherHomes,
-                /* ineligible= */ null);
+                otherHomes);
         return new ResultRow(
                 home,
                 BaselineMethod.CONTROL_GROUP,

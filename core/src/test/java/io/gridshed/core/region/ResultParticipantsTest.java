@@ -641,8 +641,7 @@ class ResultParticipantsTest {
                 /* curtailedSpans= */ null,
                 /* unit= */ null,
                 /* program= */ null,
-                /* otherHomes= */ null,
-                /* ineligible= */ null);
+                /* otherHomes= */ null);
         for (int count = 0; count < 2; count++) {
             var row = new ResultRow(
                     participant,

@@ -97,8 +97,7 @@ class LongRowTest {
                 List.of(),
                 null,
                 "",
-                List.of(),
-                /* ineligible= */ null);
+                List.of());
 
         InMemoryResult result = InMemoryResult.computeResult(
                 PARAMETERS,
