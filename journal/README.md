@@ -35,6 +35,7 @@ The lists below have every entry, by subject.
 - [Fault audit at 5M devices](final-audit.md)
 - [Fault audit on separate machines](fault-audit.md)
 - [Design review](design-review.md)
+- [Review of the checks that changed after 44df8a5a](review-of-checks-after-44df8a5a.md)
 - [Review of the checks that changed since 0.2.0](review-of-changed-checks.md)
 - [The scripts of the independent tests of 0.2.0](independent-scripts.md)
 - [The baseline](baseline.md)

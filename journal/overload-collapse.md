@@ -95,8 +95,11 @@ All ran at afe9ece3 on one 32-core machine, beside other work at a lower priorit
 | `cancel-race` | 5M | 2.3; its amends 3.5 to 4.5 | 3.7 | 0 |
 | `split-leadership` | 5M | 7.0 | 31.7, which includes the scenario's partition | 0 |
 | `zone-loss` | 2M | 3.0 | 2.0 | 0 |
+| `mixed-fleet`, whole, with its vendors' clouds | 300,000 | 36.0 | 32.2 | 0 |
 | `reconnect-storm` | 5M | 4.6 | 13.4 | **80 of P4** |
 | The same on an idle machine, at 9fc0a633, [three times](cost-of-fixes-after-44df8a5a.md#a-reconnect-storm-of-5m-devices) | 5M | 5.3, 5.1, 6.8 | 3.3, 3.2, 3.3 | 0 |
+
+The upgrade check held at 6516ec9a from 36f9b54, 39bdb798, f594c82f, f5ea7f3c and 44df8a5a, once each. It kills nodes during an event, which has steps only from 44df8a5a.
 
 ### The 80 violations
 

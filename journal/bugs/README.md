@@ -3,8 +3,11 @@
 Each entry says who found the bug, how it showed, its cause, its fix and cost, and its test.
 
 - ["No event running" while devices were curtailed](no-event-running-during-regional-ramp.md)
+- [A NEM12 line of only commas shifted a record's update time](nem12-line-of-commas.md)
+- [A NEM12 record that was broken over lines refused its file](nem12-record-over-lines.md)
 - [A backup lacked readings that were forwarded while it ran](backup-omits-forwarded-readings.md)
 - [A black-box run passed although a promise's check had no case](check-without-cases-passes.md)
+- [A briefly missed gap settled a long row's rebound](long-row-in-missed-gap.md)
 - [A bucket with Object Lock refuses every write, and exports are not durable](object-lock-refuses-archive.md)
 - [A burst of TLS handshakes starved a cancel's connection](handshake-burst-starves-cancel.md)
 - [A busy region caused a final refusal](busy-region-refused-as-cut-off.md)
@@ -34,6 +37,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
 - [A command that arrives late can break a rest or a season's count (open)](late-command-exceeds-limit.md)
+- [A command that was never confirmed earns the credits (open)](unconfirmed-command-earns-credit.md)
 - [A connector sends a curtailment after an acknowledged cancel](curtailment-sent-after-cancel.md)
 - [A connector's restart raised paused chargers to 6 A](restart-ends-qualified-pause.md)
 - [A copy of a sync diverted a device's pushes](copied-sync-diverts-pushes.md)
@@ -43,19 +47,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A correction of one direction left a gap missing, or erased a reading](correction-of-one-direction.md)
 - [A correction was reported as refused, and applied](correction-refused-but-applied.md)
 - [A crash between two steps of the upgrade stopped a site's other nodes](crash-during-upgrade-stops-site.md)
+- [A curtailed home lost its credits](curtailed-home-loses-credits.md)
 - [A curtailment replaced the TxProfile of a former system](former-transaction-profile-replaced.md)
 - [A cut export looks complete](truncated-export-looks-complete.md)
+- [A cut-off cell on old disks keeps curtailing](old-disks-keep-curtailing.md)
 - [A cut-off region did not resume after a long gap](cut-off-region-does-not-resume.md)
 - [A daily total or an empty temperature refused a whole file](daily-totals-and-weather-gaps-refuse-file.md)
 - [A delayed report outranked one that was taken under a later command](delayed-report-outranks-newer-state.md)
 - [A device could set the store's marker bits](device-sets-reading-markers.md)
 - [A device file's protective marks were ignored, although f5ea7f3c had refused them](protective-marks-no-longer-recognized.md)
+- [A device that had opted out took another program's premises energy](premises-split-scales-uncurtailed-time.md)
 - [A device that had returned was shown as curtailed in a ramp](confirmation-without-measurement.md)
 - [A device that left an exempt home under 0.1.0 lost its exemption at a rebuild](former-home-member-after-upgrade.md)
 - [A device that missed a cancel was underpaid in the next event](missed-cancel-lowers-adjustment.md)
 - [A device that was enrolled elsewhere during its removal was never redirected](reenrollment-during-removal.md)
 - [A device that was moved twice lost its region to a stale redirect](stale-redirect-after-second-move.md)
 - [A device that was offline during its move stayed charged](offline-move-stays-charged.md)
+- [A device's row was reported as counted while a longer row counted](hidden-row-reported-as-counted.md)
+- [A device's status ended before the ramp that it was in](status-omits-ramp-of-displacing-event.md)
 - [A disk with slow fsyncs throttled readings to a few kB/s](slow-fsync-throttles-readings.md)
 - [A dispatcher approved her own request with her local token](local-token-approves-own-request.md)
 - [A drill calls production's webhooks](drill-calls-production-webhooks.md)
@@ -72,12 +81,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A former region's OpenADR server acknowledged a report that it discarded](former-region-drops-acknowledged-report.md)
 - [A former region's batch adapter released a moved device](former-region-releases-moved-device.md)
 - [A former sole voter elected itself on an empty or old disk](former-sole-voter-elects-itself.md)
+- [A full table of homes, labels or meters stopped every replica](full-table-of-names-stops-replicas.md)
 - [A group curtails an exempt member that has changed its connector](connector-change-curtails-exempt-member.md)
 - [A group of two device types is selected but never commanded](mixed-group-never-commanded.md)
 - [A header with a digit passed for the first row under a title](header-taken-for-data.md)
 - [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
 - [A home saw its device's curtailments in an earlier home](new-home-sees-earlier-curtailments.md)
 - [A home's first program got all of its premises energy](first-premises-program-gets-all-energy.md)
+- [A kept season credit ignored a backdated rate](kept-season-credit-ignores-backdated-rate.md)
 - [A key rotation ended the opt-outs that a vendor had reported](key-rotation-ends-vendor-opt-out.md)
 - [A key that was rotated after a restore was refused as wrong during a move](rotated-key-refused-after-restore.md)
 - [A lagging node accepted a revoked key](revoked-key-on-lagging-node.md)
@@ -130,13 +141,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A proof's release time, a refused result request, and raw messages](misleading-proof-audit-and-messages.md)
 - [A quoted separator in a CSV header shifted the columns](quoted-csv-header.md)
 - [A raised duration limit made a new leader replace devices early](raised-limit-rotates-early.md)
+- [A rate for `default` changed the program `Default`](program-name-prefers-another-case.md)
+- [A rate for a program's name in another letter case paid nobody](program-name-in-another-case.md)
 - [A reading for a missing interval was reported as repeated](gap-reading-reported-as-repeated.md)
 - [A readings file with two energy columns lost rows](second-energy-column-ignored.md)
+- [A rebalanced share exceeded the approval threshold](rebalanced-share-counts-twice.md)
 - [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
 - [A rebuilt cell did not know when it had owned a device](rebuilt-cell-forgets-moves.md)
 - [A rebuilt cell never settled an event that resumed in it](rebuilt-cell-never-settles-resumed-event.md)
 - [A rebuilt cell redirected a curtailed device without releasing it](rebuilt-cell-redirects-before-release.md)
 - [A reconciliation deducts a correction twice, or hides an overpayment](reconcile-misreads-billed-amounts.md)
+- [A reconciliation did not list a corrected event that a lost run had booked first](reconcile-omits-corrected-first-booking.md)
 - [A reconciliation drops a correction that no lost run billed](reconcile-drops-unbilled-corrections.md)
 - [A reconciliation takes back the pay for a lost event](reconcile-reclaims-a-lost-event.md)
 - [A reconnect after a release left a vehicle without charge](reconnect-leaves-charger-suspended.md)
@@ -182,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restore of the center reverted the amends of past events](restore-reverts-past-events.md)
 - [A restore of the center took back an amend that a lost cell had applied](restore-reverts-amend-of-lost-cell.md)
 - [A restore of the center with a region restarted an event that the region had cancelled](joint-restore-restarts-cancelled-event.md)
+- [A restore that no region witnesses repeats a payment run](restore-without-witness-pays-twice.md)
 - [A restored center accepted an amend that it had answered as refused](restored-center-accepts-refused-amend.md)
 - [A restored center changed an acknowledged target](restored-center-changes-target.md)
 - [A restored center left a period in which no region owned a device's readings](period-without-owner-after-restore.md)
@@ -195,15 +211,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A result request waited minutes for a failed region, and then reported success](result-request-hides-failed-region.md)
 - [A resume deleted a former system's TxProfile of 0 A](resume-deletes-former-pause.md)
 - [A reused idempotency key ran another result request, import or correction](reused-key-of-result-requests.md)
+- [A revised reading was listed as a conflict](revision-listed-as-conflict.md)
 - [A revoked or expired token finishes a request that it had begun](revoked-token-finishes-open-request.md)
 - [A revoked token acts through a node that missed the revocation](revoked-token-on-lagging-node.md)
 - [A rotation after a restore issued a revoked key](rotation-reissues-revoked-key.md)
+- [A row with two readings lost a home, or refused its medical list](ambiguous-row-of-a-medical-list.md)
 - [A sample of the whole charger was acknowledged and kept only in memory](whole-charger-sample-only-in-memory.md)
 - [A scenario showed an incomplete result as an error of 31%](short-event-compared-without-readings.md)
 - [A scheduled event stopped a running event's shed](scheduled-event-stops-running-shed.md)
+- [A season credit that a reconciliation kept was paid again](kept-season-credit-paid-again.md)
+- [A second change of connector lost the first vendor's late readings](second-connector-change-loses-readings.md)
 - [A second event on one day took its adjustment from the first one's curtailment](adjustment-from-curtailed-intervals.md)
 - [A second restore gives an intact event a lost period](second-restore-marks-intact-event-lost.md)
 - [A second restore of the center dropped undelivered exemptions](second-restore-drops-exemptions.md)
+- [A second restore returns discarded readings to other devices](second-lossy-restore-returns-readings.md)
 - [A second upgrade is taken for old disks](second-upgrade-restores-abandoned-history.md)
 - [A sign-in ended after 4 minutes, and outlived its sign-out](sign-on-ends-early-and-outlives-sign-out.md)
 - [A simulator loop that fell behind never caught up](simulator-receive-livelock.md)
@@ -215,6 +236,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
 - [A standing OpenADR event got no dispatch](standing-openadr-event-refused.md)
+- [A standing OpenADR event shed again after every region had cancelled it](later-event-ignores-unmerged-cancel.md)
+- [A standing OpenADR event's dispatch from "now" shed nothing, or only a part](standing-dispatch-from-now-cut.md)
 - [A standing OpenADR event's later event escaped an operator's cancel or end, or left a region out](later-event-escapes-operator.md)
 - [A standing OpenADR event's shed from "now" was accepted and shed nothing](standing-event-shed-from-now-lost.md)
 - [A statement books no correction once the rows of a settled version are lost](settled-rows-lost.md)
@@ -223,7 +246,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A station with two outlets was curtailed, and its meters were mixed](two-outlet-station-curtailed.md)
 - [A step before the end of a ramp-in was not shed](steps-in-ramp-in-ignored.md)
 - [A step in the past multiplied the capacity](past-step-distorts-plan.md)
+- [A stopping node failed a call that another node could have answered](stopping-node-fails-call.md)
+- [A sum of 5-minute values hid a newer revision of a part](sum-hides-newer-part.md)
 - [A sum of regions lost most of the error of their missing readings](sum-shrinks-missing-error.md)
+- [A sum that 44df8a5a stored hid a newer part](released-sum-hides-newer-part.md)
 - [A suspension stopped the send window and region time](suspension-stops-send-window.md)
 - [A time reset lost a regional exemption](time-reset-loses-exemption.md)
 - [A title was taken for the header of a medical list](title-taken-for-header.md)
@@ -242,8 +268,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [After a healed partition, two followers could not elect a leader](no-election-after-healed-partition.md)
 - [After a large decrease, rounds curtailed more homes](large-decrease-curtails-again.md)
 - [After a large decrease, the shed rose again on loads that do not rebound](decrease-reserve-without-rebound.md)
+- [After a rebuild, a change of connector let an exemption be acknowledged early](connector-change-forgets-lost-lease.md)
 - [After a rebuild, no region owned a part of a device's history](rebuild-leaves-time-without-owner.md)
 - [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
+- [After a restore, an OpenADR vendor's normal state acknowledged an exemption](restored-cell-trusts-normal-state.md)
 - [After an upgrade, the feed announced an event to a region that had cancelled it](upgrade-announces-cancelled-region-again.md)
 - [Amends restarted a duration limit, or used it up](amend-restarts-duration-limit.md)
 - [An OpenADR group curtailed an exempt member that had left its connector](former-group-forgotten.md)
@@ -273,6 +301,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An empty cell acknowledged `cancel-all`](empty-cell-acknowledges-cancel.md)
 - [An empty import or export cell lost an export](empty-cell-changes-other-channel.md)
 - [An empty row in the hour that spring skips refused the file](empty-row-in-skipped-hour.md)
+- [An endless OpenADR schedule with pauses was refused](endless-openadr-schedule-refused.md)
 - [An equal energy was flagged as a conflict](equal-energy-flagged-as-conflict.md)
 - [An event deleted the limit that protects a charger's circuit](installed-charger-limit-deleted.md)
 - [An event for a cut-off region's feeder was accepted](feeder-of-cut-off-region.md)
@@ -287,6 +316,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An event's later dates had the baseline of its first](later-date-has-first-dates-baseline.md)
 - [An event's own action distorted other previews](own-action-distorts-previews.md)
 - [An event's status omitted the leases of a lost cell](release-count-omits-lost-leases.md)
+- [An exempt device with an ambiguous group lost its protection at its move or removal](ambiguous-member-leaves-region.md)
 - [An exemption is acknowledged while equipment holds a curtailment](exemption-acknowledged-before-equipment-release.md)
 - [An exemption missed a second enrolled spelling of its home](exemption-misses-enrolled-spelling.md)
 - [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
@@ -305,6 +335,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An import waited an hour for a node that had stopped](import-hangs-on-silent-node.md)
 - [An imported row of several intervals is split wrongly, or refused, near a move (open)](split-row-near-a-move.md)
 - [An interrupted restore changes what the next one reads](interrupted-restore-changes-its-inputs.md)
+- [An offline device was not paid for a gap that it missed](missed-gap-unpaid.md)
 - [An offline device's rest began before its curtailment had ended](rest-counts-from-missed-release.md)
 - [An offline device's shed was paid to nobody after another event took it over](displaced-offline-device-unpaid.md)
 - [An old waiver cancelled another region's charge](stale-waiver-cancels-charge.md)
@@ -313,6 +344,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An operator's cancel did not end an OpenADR event](openadr-operator-cancel-not-final.md)
 - [An opt-out during the upgrade excluded another vendor's group for good](upgrade-excludes-other-vendors-group.md)
 - [An opt-out without a counter is ignored](opt-out-without-counter-ignored.md)
+- [An ordinary row of a medical list exempted another home, and refused later files](guessed-reading-of-an-ordinary-row.md)
 - [An outage of the archive keeps exemptions pending](archive-outage-keeps-exemptions-pending.md)
 - [An outage of the cell, or a reconnect in a ramp, returned all chargers at once](chargers-return-together.md)
 - [An overrun of one interval settled the next long row, with its rebound](overrun-settles-whole-long-row.md)
@@ -334,12 +366,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Each poll fetched two tokens](openadr-token-per-poll.md)
 - [Each region of a feeder got its whole limit](feeder-limit-counts-in-each-region.md)
 - [Each region used the whole limit of a shared feeder](feeder-limit-divided-only-at-creation.md)
+- [Ending a standing OpenADR event at 0 refused its dispatches for 7 days](idle-end-blocks-standing-event.md)
 - [Entries of 44df8a5a replayed to another state](version-5-changed-in-place.md)
 - [Events that a wrong time finished stayed active, and took a later event's shed](time-reset-leaves-events.md)
 - [Exemptions waited behind unrelated imports](exemption-waits-behind-unrelated-import.md)
 - [Failed seeds of the deterministic simulation](open-seeds.md)
 - [False event states and reasons in the console](console-false-event-states.md)
 - [False statements about exemptions, homes and results](console-false-records.md)
+- [Feeder excesses were understated, and cut to ten](feeder-excesses-understated.md)
 - [Groups of two vendors with one name count as one](group-name-shared-by-vendors.md)
 - [Homes under `Account` and a life-support code under `LSE` were ignored](home-column-under-another-name.md)
 - [Idle connections keep a vendor from polling](vtn-idle-connections-block-polls.md)
@@ -352,7 +386,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Large requests filled the log ahead of a cancel](large-requests-delay-cancel.md)
 - [MQTT packets before the CONNACK were dropped when the client closed](early-mqtt-packets-dropped-at-close.md)
 - [Market settlements had their own rules for readings](market-second-baseline.md)
+- [Meters that failed during an event raised no alarm](dead-meter-alarm-needs-new-leader.md)
 - [Missing controls widened the interval in proportion to the shed](missing-controls-widen-by-shed.md)
+- [Missing device readings moved a home's premises energy to another program](premises-split-counts-missing-as-zero.md)
 - [More than 2 GiB of identifiers stopped every center node](identifiers-above-2-gib-stop-every-replica.md)
 - [Moved devices dropped their readings behind a full outbox](full-outbox-drops-readings.md)
 - [No cancel reached a region that only the center's leader could not reach](center-leader-without-route.md)
@@ -385,6 +421,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Read barriers over 200 ms stopped all curtailments](slow-barriers-stop-curtailments.md)
 - [Readings filled all voters' disks, and a shorter retention freed nothing](readings-fill-every-disk.md)
 - [Readings of 5 minutes were dropped or mixed, with exit status 0](short-intervals-dropped.md)
+- [Readings were still throttled if only some fsyncs were slow](variable-fsync-throttles-readings.md)
 - [Rebalancing drained a region's share](rebalancing-drains-region.md)
 - [Repetitions kept a node overloaded, and it dropped the requests of devices that awaited a cancel](repetitions-sustain-overload.md)
 - [Replacements took the shed to 135-142% of its target](replacements-overshoot.md)
@@ -396,7 +433,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Result rows told the role `settlement` who is exempt](result-rows-name-exemptions.md)
 - [Rounding qualified a model that never ends a profile, and failed a correct one](register-noise-qualifies-charger.md)
 - [Scenarios dropped promises, and limits were loosened after failures](scenarios-drop-promises.md)
+- [Scheduled events each got a feeder's whole limit](scheduled-events-each-get-a-feeders-limit.md)
 - [Scheduled events showed capacity that they would not have](scheduled-events-share-capacity.md)
+- [Sealing a large event delayed another event's cancel](seal-delays-cancel.md)
 - [Sites of two releases talked to each other during the upgrade](releases-not-cut-off-in-upgrade.md)
 - [Some medical flags of a device file were ignored](medical-flag-names.md)
 - [Some values in a log entry stopped every replica](boundary-values-stop-replicas.md)
@@ -404,12 +443,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Stray quotes and a surplus separator hid a home of a medical list](stray-quotes-with-surplus-separator.md)
 - [Stray quotes hid a home in a list with spaces](stray-quotes-in-a-padded-list.md)
 - [Telemetry counted curtailed devices as available](available-counts-curtailed-devices.md)
+- [Telemetry counted devices as available before they had returned](available-counts-returning-devices.md)
 - [The 95% interval ignored what long rows hold outside the window](long-rows-outside-interval.md)
 - [The CLI reported "nothing changed" after an attempt of unknown outcome](rejection-after-unknown-attempt.md)
 - [The CLI threw against a center of 0.1.0](client-fails-on-earlier-center.md)
 - [The OpenADR report of a lost event reached up to the rebuild](lost-event-stretches-openadr-report.md)
 - [The OpenADR server curtailed renamed groups under their former names](renamed-groups-curtail-exempt-home.md)
 - [The agent's MQTT backoff delays a cancel](mqtt-backoff-delays-cancel.md)
+- [The approver's review of an amend lacked its author's critical warnings](approver-review-omits-region-warnings.md)
 - [The audit log omitted devices, and requests for a regional result](audit-log-omits-devices.md)
 - [The audit log showed a rejected request as done](audit-log-shows-held-request-as-done.md)
 - [The audit passed exports with added rows](audit-accepts-added-rows.md)
@@ -420,6 +461,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The capacity guard refused a postponement into the devices' rest](openadr-guard-refuses-postponement-into-rest.md)
 - [The center's audit log lacked the reason of a region's action](audit-lacks-regional-reason.md)
 - [The console acknowledged a medical list in green, and did not name most lines that protect nobody](medical-list-green-with-unprotected-lines.md)
+- [The console called a pending medical list acknowledged](console-acknowledges-pending-import.md)
 - [The console dispatched other regions and times than it confirmed](console-dispatch-differs-from-confirmation.md)
 - [The console kept old notices, hid earnings, and gave a home's shed to each device](console-stale-records.md)
 - [The console lost track of an unanswered dispatch](console-loses-unanswered-request.md)
@@ -434,6 +476,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The example device never uploads a long backlog](example-device-backlog-loop.md)
 - [The feed announced a cancel that had not arrived](feed-announces-pending-changes.md)
 - [The feed announced a start without a shed, a late end, and homes that were enrolled later](feed-announces-wrong-changes.md)
+- [The feed listed a device under the home that it had at the time of the read](feed-lists-present-home.md)
+- [The feed said that a cancelled event had ended](feed-ends-cancelled-event.md)
 - [The first upgraded voter stopped the other nodes of a site of 44df8a5a](single-upgraded-voter-stops-44df8a5a.md)
 - [The guard on the target ignored the previewed capacity](guard-ignores-previewed-capacity.md)
 - [The interval of a move was unpaid if its reading reached the former region, or after two moves](ceded-reading-stays-at-source.md)
@@ -441,18 +485,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The live interval missed the true shed](live-interval-too-narrow.md)
 - [The manual's `openssl` check rejected manifests after a rotation of the results key](openssl-check-after-key-rotation.md)
 - [The measured shed was stale before a begin](stale-shed-before-a-begin.md)
+- [The old center answers with status 500 during an upgrade](old-center-answers-500.md)
 - [The only copy of old readings is lost](old-readings-lose-their-only-copy.md)
 - [The performance factor lost a long row's shed in a pause](market-factor-loses-shed-in-pause.md)
 - [The plan and its limits covered one occurrence](plan-covers-one-occurrence.md)
+- [The preview of a narrower scope showed a share that the region did not get](preview-omits-deferred-share.md)
 - [The procedure for a damaged record fails for a control log](damaged-record-procedure-fails.md)
 - [The proof of a moved device showed only one of its rows](proof-of-moved-device.md)
 - [The ramp-out of an event that another follows was too small](ramp-out-before-next-event.md)
+- [The rebalancer waited for a cut-off region that had no part in the move](rebalancer-waits-for-unrelated-region.md)
 - [The recovery from disk copies credited shed twice](disk-copy-credits-twice.md)
 - [The replacements of one event took quadratic memory](openadr-replaced-ids-quadratic.md)
 - [The replay of a refused home exemption got 422 at a region](refused-home-exemption-replay.md)
 - [The result of a long or postponed event stopped a region](long-event-result-exhausts-heap.md)
 - [The simulation did not find several fixes when they were reverted](simulation-misses-reverted-fixes.md)
 - [The simulation rejected two legal histories of a moved device's readings](simulation-rejects-legal-readings.md)
+- [The simulation's check of the rest between events had no case](simulation-never-checked-a-rest.md)
 - [The simulation's models excused real bugs](model-exceptions.md)
 - [The simulator reported violations of P4 that no server committed](false-violations-over-mqtt.md)
 - [The simulator's reported lag omitted unread input](simulator-lag-omits-unread-input.md)
@@ -477,6 +525,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [`backup restore` takes any archive for newer, and any empty directory for a lost one](backup-restore-prefers-older-archive.md)
 - [`backup verify` accepted a backup that lacked a log](backup-verify-missing-log.md)
 - [`baseline compute` used another rule than a cluster](baseline-command-overpays.md)
+- [`cluster status --wait` fails before its timeout](status-wait-fails-early.md)
 - [`device export --region North` wrote an empty file](unknown-region-exports-nothing.md)
 - [`device show` contradicted the device](device-show-contradicts-device.md)
 - [`device show` gave a shorter event's end to a device that never received it](until-ignores-displaced-lease.md)
