@@ -120,3 +120,18 @@ That region's two nodes used 1.0 to 1.3 cores each for a minute, against 2.5 for
 The fourth row resembles the run. There, the returning devices send 680,000 datagrams a second, reading them takes most of the shards' time, and the kernel drops half, whatever their class. No order of service can help then.
 The firmware's backoff made it worse, and raised the slowest return of `uneven-storm` from 22 to 76 s, so it was not kept. Half a core per node barely carries that region's idle load on two nodes.
 We infer that the shards, whose nice value is above the simulator's, got too little of the shared machine; the run recorded no scheduling delays. `CapacityExperimentTest` has the case as an expected failure.
+
+### One region of 5M devices
+
+`large-region-faults` ran once at 6516ec9a with 5M devices, beside builds at a lower priority, at load averages of up to about 50. We tried no other size.
+
+| Step | Devices | Dispatch p95; p99, s | Cancel p95; p99, s |
+|---|---|---|---|
+| No fault | 1.2M | 3.2; 3.5 | 2.1; 2.4 |
+| No fault | 3.4M | 9.4; 15 | 23; 30 |
+| A zone is lost at the dispatch | 1.2M | 14; 81 | 2.6; 2.9 |
+| Every node loses power at the cancel; from its return | 1.2M | 4.3; 5.0 | 28; 38 |
+
+It had **2 violations of P4**, in 29M cases. Both devices had been offline at the first cancel, and returned during the event of 3.4M. Their requests left within 2 and 5 s, and they applied their releases only after 67 and 61 s.
+Their simulator lagged by under 0.2 s in each of their rows, so both are the product's. Left to try: while pushes wait, a request that may end a curtailment has a weight of only 1 against their 32 or 64,
+and during a large event every unconfirmed device's request shares its queue. We did not check whether that queue or the kernel dropped these.
