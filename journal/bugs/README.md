@@ -279,6 +279,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An accepted loss covers readable chunks and later damage](accepted-loss-covers-whole-file.md)
 - [An accepted loss of old readings fails every later backup](accepted-loss-fails-every-backup.md)
 - [An added region had a ramp share of 1 W a minute](added-region-has-no-ramp-share.md)
+- [An added voter became ready only after an append's timeout](added-voter-waits-for-timeout.md)
 - [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
 - [An amend changed more than it named](amend-changes-more-than-it-names.md)
 - [An amend in a gap ended all later steps](amend-in-gap-stops-event.md)

@@ -66,6 +66,15 @@ class MissedMembershipTest {
         }
     }
 
+    @Test
+    void reportsAnEntryOfAnUnknownNodeAsRefusedSoThatItIsSentAgain() throws IOException {
+        try (var group = startGroup();
+                var client = new PeerClient(group.getOptions(group.addPeer(true)))) {
+            assertThat(TestGroup.getResult(client.proposeEntry(group.getPeer(2), new byte[1], TestGroup.TIMEOUT)))
+                    .isTrue();
+        }
+    }
+
     private TestGroup startGroup() throws IOException {
         TestGroup group = new TestGroup(directory, 3, Long.MAX_VALUE).issueCertificates(5);
         group.freezeConfiguration(2);
