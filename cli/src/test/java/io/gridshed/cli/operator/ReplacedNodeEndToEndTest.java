@@ -3,7 +3,13 @@ package io.gridshed.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
+import com.google.common.io.Closer;
+import io.gridshed.center.CenterNode;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.region.RegionNode;
+import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.node.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -35,6 +41,55 @@ class ReplacedNodeEndToEndTest {
                 assertThat(isClockValid.value()).isZero();
             }
         }
+    }
+
+    /** The region refuses the calls of center-3, which would take that for a partition and commit a refusal. */
+    @Test
+    void aReplacedCenterNodeLeavesAnEventToTheOtherNodes(@TempDir Path directory) throws Exception {
+        try (var cluster = new InProcessCluster(directory, List.of("north"), 300);
+                var closer = Closer.create()) {
+            var _ = addCenterNode(cluster, "center-2", closer);
+            NodeContext replaced = addCenterNode(cluster, "center-3", closer);
+            cluster.runForJson(
+                    "cluster add-node center-4 --replace center-3 --site center --host 127.0.0.1 --base-port",
+                    findFreePorts());
+            await().atMost(InProcessCluster.TIMEOUT).until(() -> !isReady(cluster, replaced));
+            String[] creation = {
+                "-H",
+                "Idempotency-Key: emergency-1",
+                "-d",
+                "{\"event_id\": \"E1\", \"target_mw\": 1, \"duration_s\": 600, \"confirm\": true}"
+            };
+
+            assertThat(callApi(cluster, replaced.node(), "/v1/events", creation))
+                    .isEqualTo(503);
+
+            assertThat(callApi(cluster, cluster.config.getNode("center-1"), "/v1/events", creation))
+                    .isEqualTo(200);
+            for (String path : List.of("/v1/node", "/metrics", LogRoutes.MEMBERS_PATH)) {
+                assertThat(callApi(cluster, replaced.node(), path)).as(path).isEqualTo(200);
+            }
+        }
+    }
+
+    private static NodeContext addCenterNode(InProcessCluster cluster, String nodeId, Closer closer)
+            throws IOException {
+        cluster.runForJson(
+                "cluster add-node " + nodeId + " --site center --host 127.0.0.1 --base-port", findFreePorts());
+        NodeContext context = NodeContext.openContext(cluster.directory, nodeId);
+        closer.register(context::close);
+        closer.register(CenterNode.startNode(context));
+        await().atMost(InProcessCluster.TIMEOUT).until(() -> isReady(cluster, context));
+        return context;
+    }
+
+    /** Returns the HTTP status code. */
+    private static int callApi(InProcessCluster cluster, NodeConfig node, String path, String... options)
+            throws IOException, InterruptedException {
+        ClusterSecrets secrets = cluster.directory.getSecrets();
+        String[] authorization = {"-H", "Authorization: Bearer " + secrets.readAdministratorToken()};
+        return InProcessCluster.runCurl(secrets, node, path, ObjectArrays.concat(authorization, options, String.class))
+                .exitStatus();
     }
 
     private static boolean isReady(InProcessCluster cluster, NodeContext context)

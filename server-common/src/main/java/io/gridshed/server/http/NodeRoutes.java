@@ -10,6 +10,7 @@ import io.gridshed.client.http.ProblemType;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.console.Session;
+import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
@@ -31,11 +32,15 @@ public final class NodeRoutes {
 
     private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4";
 
+    /** A replaced node is still a member of its site's logs, and these routes call no other site. */
+    private static final Set<String> MEMBERSHIP_PATHS =
+            Set.of(LogRoutes.MEMBERS_PATH, LogRoutes.LEADERSHIP_TRANSFER_PATH);
+
     private NodeRoutes() {}
 
     static List<Route> addTo(List<Route> otherRoutes, NodeContext context, Map<String, ReplicatedLog> logs) {
         List<Route> routes = new ArrayList<>();
-        otherRoutes.forEach(route -> routes.add(requireCaughtUp(route, logs)));
+        otherRoutes.forEach(route -> routes.add(requireCaughtUp(requireNotRetired(route, context), logs)));
         routes.add(Route.defineRoute("GET", "/health/live", null, "Check that the process answers")
                 .respondWithJson(Health.class, _ -> new Health("live")));
         routes.add(
@@ -73,6 +78,20 @@ public final class NodeRoutes {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Other nodes refuse the calls of a replaced one, so it would answer as if every region were cut off. */
+    private static Route requireNotRetired(Route route, NodeContext context) {
+        if (MEMBERSHIP_PATHS.contains(route.path())) {
+            return route;
+        }
+        return route.withHandler((request, output) -> {
+            if (context.liveConfig().isRetired()) {
+                throw ProblemType.UNAVAILABLE.createException(
+                        "node=" + context.node().id() + " has been replaced; try another");
+            }
+            route.handler().handleRequest(request, output);
+        });
     }
 
     private static Route requireCaughtUp(Route route, Map<String, ReplicatedLog> logs) {

@@ -45,6 +45,8 @@ public final class Problems {
             case NOT_FOUND -> ProblemType.NOT_FOUND.createProblem(detail);
             case FAILED_PRECONDITION -> ProblemType.REFUSED.createProblem(detail);
             case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> ProblemType.UNAVAILABLE.createProblem(detail);
+            // The peer does not list this node, which is new or has been replaced.
+            case UNAUTHENTICATED -> ProblemType.UNAVAILABLE.createProblem(detail);
             default -> reportInternalError(failure);
         };
     }
