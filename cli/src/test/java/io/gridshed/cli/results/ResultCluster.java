@@ -69,6 +69,8 @@ final class ResultCluster implements AutoCloseable {
     volatile Runnable afterMethodLookup = () -> {};
 
     volatile int minVersion = 1;
+    /** Runs when a region has published a version, before the center lists it. */
+    volatile Runnable beforeListing = () -> {};
 
     private final Path dataDirectory;
     private final CenterStateMachine auditStateMachine = new CenterStateMachine(new ResultVersionChains());
@@ -201,11 +203,10 @@ final class ResultCluster implements AutoCloseable {
         CenterResults results = CenterResults.startResults(
                 context,
                 new MemoryVersionLog(
-                        chains,
-                        regionNames,
-                        new ReplicaVersionLog(auditReplica),
-                        () -> afterMethodLookup.run(),
-                        () -> minVersion),
+                        chains, regionNames, new ReplicaVersionLog(auditReplica), () -> afterMethodLookup.run(), () -> {
+                            beforeListing.run();
+                            return minVersion;
+                        }),
                 chains,
                 new AuditService(auditReplica)::recordRequest);
         closer.register(results::close);

@@ -29,9 +29,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The life cycle of results, from the regions' logs to the command line. */
 class ResultVersionsTest {
@@ -321,6 +323,19 @@ class ResultVersionsTest {
                 .singleElement()
                 .asString()
                 .contains("request_results", "E1", "Dispute 17");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The audit entry follows the regions' answers", withExceptions = AssertionError.class)
+    void recordsARequestBeforeARegionPublishesItsVersion() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+        var firstAuditEntries = new CompletableFuture<List<String>>();
+        cluster.beforeListing = () -> firstAuditEntries.complete(cluster.listAuditEntries());
+
+        cluster.client.requestVersion("E1", new ResultRequest(null, "Dispute 17"));
+
+        assertThat(firstAuditEntries.resultNow()).isNotEmpty();
     }
 
     /**

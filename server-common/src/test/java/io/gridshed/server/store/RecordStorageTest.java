@@ -28,6 +28,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RecordStorageTest {
     private static final int KEY_COUNT = 3000;
@@ -201,6 +206,30 @@ class RecordStorageTest {
         storage.close();
 
         assertThatThrownBy(() -> listEntries(store)).hasMessageContaining("is closed");
+    }
+
+    /** Each flush has one value that is overwritten later and one that is not, so 11 of the 20 values remain. */
+    @Test
+    @ExpectedToFail(
+            value = "A blob file stays whole while one of its values is live",
+            withExceptions = AssertionError.class)
+    void freesOverwrittenLargeValuesInACompaction() throws IOException, RocksDBException {
+        RocksDatabase.loadLibrary();
+        var value = new byte[1 << 20];
+        random.nextBytes(value);
+        try (Options options = RocksDatabase.createOptions();
+                RocksDB database = RocksDB.open(options, directory.toString());
+                FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            for (int index = 1; index <= 10; index++) {
+                database.put(createKey(0), value);
+                database.put(createKey(index), value);
+                database.flush(flushOptions);
+            }
+
+            database.compactRange();
+
+            assertThat(database.getLongProperty("rocksdb.live-blob-file-size")).isLessThan(16L * value.length);
+        }
     }
 
     private RecordStorage createStorage(String name) {
