@@ -50,7 +50,9 @@ We did not compare settled fleets at 5M.
 - That the simulator's object alignment or the servers had cut the rate of connections at 10M to [21,000 a second](simulator-cost.md#toward-20m-devices-missed). With the default alignment and boot window it is 52,000, against 76,000 at f5ea7f3c, and at 5M the rates are equal.
   We did not separate the alignment from the window.
 
-## Open: the collapse
+## The collapse
+
+Its causes have been [traced and fixed since](overload-collapse.md).
 
 In the second pair, ae5506f5 was overloaded from its first event to the end of the run, with 569 violations of P4. Its simulator already took 13 cores before that event, and later did no work for 8 s while one collector thread ran.
 The host delayed both runs of that pair equally. The output that we kept has the count of the violations, but not their cases. We could not tell whether the host, the simulator's heap or the devices' repetitions sustained the overload.

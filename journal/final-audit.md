@@ -180,7 +180,7 @@ Cells are cases, with failures in bold.
 
 ### Findings
 
-#### 3. About 0.5% of the devices still wait over 60 s for a cancel after a power loss on every node (open)
+#### 3. About 0.5% of the devices still wait over 60 s for a cancel after a power loss on every node ([traced since](bugs/slow-cancel-after-restart.md))
 
 | From the return of power | `racing-faults` at 8730397 | Run 4 | Run 5 |
 |---|---|---|---|

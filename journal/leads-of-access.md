@@ -19,5 +19,5 @@ An independent stress test left these suspicions without following them.
 | State | Result |
 |---|---|
 | Gateway slots | Refuted by reading. `DenseSlots` gives each device index at most one slot, so a node never has more slots than its region has ever had devices |
-| Finished events | Open. Results, command histories and restores read them from the heap, so moving them to disk is a new design |
-| Opt-outs for one event | [Open](bugs/event-opt-outs-never-freed.md). An OpenADR event can be continued at any later time, and inherits them; a region without a share never learns that the event ended. Dropping one too early curtails a protected home, so this needs an agreed end of the event from the center |
+| Finished events | [Fixed since](sealed-events.md). Results, command histories and restores read them from the heap, so moving them to disk was a new design |
+| Opt-outs for one event | [Fixed since](bugs/event-opt-outs-never-freed.md). An OpenADR event can be continued at any later time, and inherits them; a region without a share never learns that the event ended. Dropping one too early curtails a protected home, so this needs an agreed end of the event from the center |

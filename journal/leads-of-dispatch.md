@@ -21,7 +21,7 @@ Suspicions from reviews and independent tests, and what became of each.
 | Two scheduled events count the same busy devices | Reproduced and [fixed](bugs/scheduled-events-share-capacity.md), as is the doubled capacity of a used feeder |
 | An OpenADR successor's quote counts its predecessor's devices twice | Reproduced and [fixed](bugs/openadr-guard-counts-other-devices.md), but for an emergency that selects in the restore window, which is open |
 | The cell is down at a handover | Refuted as a defect with the planner, not on real processes. Without a rest, the first round afterwards reaches the target. With one, the devices whose curtailment has ended must rest, and the shortfall is shown: `TargetHoldTest.takesWhatTheProgramAllowsAndShowsTheRestAsShortfallAfterAnOutageAtAHandover` |
-| Rests of 12 to 22 s under a limit of 25 s | Reproduced and [fixed](bugs/rest-counts-from-missed-release.md), but for [a missed displacement](bugs/late-command-exceeds-limit.md), which is open |
+| Rests of 12 to 22 s under a limit of 25 s | Reproduced and [fixed](bugs/rest-counts-from-missed-release.md), but for [a missed displacement](bugs/late-command-exceeds-limit.md), which was fixed later |
 | An amend makes an emergency miss its handover | Reproduced and [fixed](bugs/handover-missed-after-amend.md) |
 | The cost of the scans for busy devices and forecasts at 1M devices | Open, not measured |
 | The test of a displaced device's rest covered only format version 3 | Restored: `UsageWaiverTest.keepsTheRestOfDeviceThatIsTakenAfterItsCurtailmentHasEnded` asserts the release time in version 4. That version refuses the displacement of the older test, which [stopped the running event's shed](../docs/internals/dispatch.md#overlapping-events) |

@@ -4,7 +4,7 @@ Independent tests left these observations and suspicions untried, or saw them on
 
 | Lead | Outcome | Evidence |
 |---|---|---|
-| A restore onto new hosts leaves the other sites with the old addresses | Open | A node reads `cluster.yaml` only at its start. The manual has the rolling restart, and reloading it would be a feature. |
+| A restore onto new hosts leaves the other sites with the old addresses | Fixed since | `cluster apply` gives every site the [logged topology](topology.md). |
 | The CLI throws against a 0.1.0 center | Fixed | [Entry](bugs/client-fails-on-earlier-center.md) |
 | Sites of two releases are not cut off from each other | Fixed | [Entry](bugs/releases-not-cut-off-in-upgrade.md) |
 | A removed device is enrolled again under the old secret | Fixed | [Entry](bugs/reenrolled-device-keeps-old-secret.md) |

@@ -29,7 +29,7 @@ Independent tests and reviews left these suspicions without trying them.
 | `event amend --end 23:30` means the next day | [Fixed](bugs/amended-end-on-wrong-day.md) |
 | An exemption misses a second enrolled spelling of its device | [Fixed](bugs/exemption-misses-enrolled-spelling.md) |
 | A readings file with both energy columns loses rows | [Fixed](bugs/second-energy-column-ignored.md) |
-| A lagging node takes a login, takes a status and pushes a release under a revoked key | [Fixed for the login](bugs/revoked-key-on-lagging-node.md). The release is harmless, and the status is open |
+| A lagging node takes a login, takes a status and pushes a release under a revoked key | [Fixed for the login](bugs/revoked-key-on-lagging-node.md). The release is harmless, and the status was fixed later |
 | `device show` omits the lease of a device that was moved while offline | [Fixed](bugs/unknown-lease-not-shown.md) |
 | Firmware of 0.2.0 follows another event's ramp | [Fixed](bugs/ramp-prolongs-cancelled-curtailment.md), except after a restart |
 | Firmware of 0.2.0 gives up its region's nodes | Open: [no server can reach it](bugs/moved-device-gives-up-its-nodes.md) while its bootstrap nodes are down |

@@ -100,5 +100,5 @@ The live measurement was high by as much, while the fleet's summed power fell by
 
 ## Open
 
-- Qualification is per process, although a [running pause survives a restart](bugs/restart-ends-qualified-pause.md).
+- Qualification is [per machine](bugs/model-qualification-forgotten.md), although a [running pause survives a restart](bugs/restart-ends-qualified-pause.md).
 - The session is deterministic and has its own test with random faults, but is not part of the whole system's simulation.

@@ -1,6 +1,6 @@
 # Why a saturated machine stayed overloaded
 
-**Problem.** One run of 5M devices [never recovered](cost-of-answered-keepalives.md#open-the-collapse) from its first event, with 569 violations of P4, and `mixed-fleet` had [3,894](connector-link.md#the-mixed-fleet-at-its-full-size).
+**Problem.** One run of 5M devices [never recovered](cost-of-answered-keepalives.md#the-collapse) from its first event, with 569 violations of P4, and `mixed-fleet` had [3,894](connector-link.md#the-mixed-fleet-at-its-full-size).
 Neither history was kept. We provoked both on 2 to 4 cores, and found four causes. Each row below is one run on cores that other work shared, so only large differences mean anything.
 
 ## CoAP devices

@@ -43,7 +43,7 @@ An audit then found that a region got no more readings of a home once its only d
 The center now keeps each change of home, and both read the members at the time concerned.
 
 `split_homes.py`, with 3,000 devices at 17092fd0, matched the premises shed of 2,246 homes exactly, and the measurement that the ledger used for 2,086. It was not run on the earlier code.
-One case is open: a row keeps its home for the whole event, but the mark ends when an import takes the second region's device out of the home. Both rows then count the later intervals.
+One case was open, and has been [fixed since](bugs/revenue-meter-counts-twice.md): a row keeps its home for the whole event, but the mark ends when an import takes the second region's device out of the home. Both rows then count the later intervals.
 
 ## Checks
 

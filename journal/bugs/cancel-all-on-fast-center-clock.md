@@ -23,8 +23,10 @@ present end. That is now compared with the lower bound, and a region refuses the
 
 That node also listed no event as unfinished. The list now uses the lower bound (`UncheckedListTest`). The list of exemptions does not, since it would then show an ended exemption as protection whenever a center with right clocks restarts in a partition.
 
-## What stays open
+## What stayed open
 
-An event's `state` follows the node's own clock (`UncheckedListTest`, expected to fail). A node whose clock is a day ahead has the same log and clock reading as one that restarts correctly after a day
+An event's `state` follows the node's own clock. A node whose clock is a day ahead has the same log and clock reading as one that restarts correctly after a day
 in a partition. With the lower bound, the second would show an ended event as active, and a running one as scheduled. That was rejected by reading, since a right clock is the common case.
 A fix needs a state "unknown" in the API, the CLI and the console.
+
+That has been fixed since, and `UncheckedListTest.showsAnEventAsActiveThatHasEndedOnlyByAnUncheckedClock` passes.

@@ -23,3 +23,5 @@ The control logs alone still decide who pays, so a copy cannot be paid twice. A 
 **Tests.** `ReadingForwardingTest.forwardsAnImportAtTheSourceOfAnIntervalThatWasTakenOver` and the two after it, and `ResultParticipantsTest.creditsAnIntervalWithTwoMovesInWhichOnlyTheLastRegionCurtails`, fail without the fix.
 The expected failure for a move back could never have passed: its readings had no status, so three more were rightly forwarded. It now sends a status, and keeps its assertion.
 `creditsAnIntervalWithTwoMovesInWhichOnlyTheSecondRegionCurtails` and `forwardsAnIntervalThatWasTakenOverAfterAReturnThroughAThirdRegion` are expected to fail.
+
+**Fixed since.** With [ownership periods](../ownership-periods.md), no interval is taken over, so nothing of this remains. The tests were [replaced](../ownership-periods.md#replaced-checks).

@@ -10,6 +10,6 @@
 
 **Cost.** The former group is excluded until the member's `vendor_group` changes. So is an unrelated group of the former vendor that has the member's new group name.
 
-**Open.** Only the last former connector is stored, so a second change of connector ends the protection. So does a change of `vendor_group` before the vendor has taken the device out. A region that first learns of the member after the change does not know its former connector.
+**Left, and [fixed since](former-group-forgotten.md).** Only the last former connector is stored, so a second change of connector ends the protection. So does a change of `vendor_group` before the vendor has taken the device out. A region that first learns of the member after the change does not know its former connector.
 
 **Test.** `ConnectorHubTest.countsAMemberThatHasChangedItsConnectorUntilItsVendorGroupChanges`. `countsAGroupsDepartedMembersButNotAnotherConnectors` had asserted the faulty size; it now uses a device that never had the first connector.

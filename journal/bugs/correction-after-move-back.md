@@ -13,3 +13,5 @@
 `ReadingForwardingTest.refusesACorrectionAtTheSourceOfAnIntervalThatWasTakenOver` is expected to fail.
 
 **Tests.** `ReadingForwardingTest.refusesACorrectionOfACededIntervalAfterTheDeviceHasReturned` and the two after it.
+
+**Fixed since.** With [ownership periods](../ownership-periods.md), no interval is taken over, so nothing of this remains. The tests were [replaced](../ownership-periods.md#replaced-checks).

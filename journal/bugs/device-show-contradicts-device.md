@@ -10,6 +10,6 @@ the lease and the program's limit. Starts and returns come from `CommandTimes`, 
 
 **Cost.** A device that was offline for a whole curtailment is shown as possibly curtailed until that lease would have ended. After a release the action is not named: the region no longer stores it, and the node's settings may have changed.
 
-**Left.** A cancel's `hard_end` at the center is late by as much as the clock of the node that took it is ahead (`EventViewsTest`, expected to fail). The fix needs the region's time in the record of the delivery.
+**Left.** A cancel's `hard_end` at the center is late by as much as the clock of the node that took it is ahead. That has been [fixed since](hard-end-from-center-clock.md).
 
 **Tests.** The simulation's `DeviceStatusChecker`, and `DeviceStatusReaderTest`, from `reportsTheActionOfTheRoundThatSelectedTheDevice` on.

@@ -1,4 +1,4 @@
-# Opt-outs for one event are never freed (open)
+# Opt-outs for one event were never freed
 
 **Found by** a review of the state that grows.
 
@@ -20,3 +20,5 @@ That changes both replicated state machines and refuses amendments that the docu
 
 **Tests.** `RestrictionTest.freesOptOutOfAnEventThatFinishedAYearAgo` is expected to fail. `appliesOptOutOfAFinishedEventToAContinuationAfterAYear` gives its region the same history, and needs the opt-out.
 So no rule within a region passes both.
+
+**Fixed since.** An event now has a final state, and the center [tells every region to free its opt-outs](../sealed-events.md). `RestrictionTest.freesOptOutOfAnEventThatFinishedAYearAgo` passes with that message.

@@ -1,4 +1,4 @@
-# A command that arrives late can break a rest or a season's count (open)
+# A command that arrived late could break a rest or a season's count
 
 **Found by** the property test of program usage, once devices could be offline: in 12 of 150 runs. The nine that were traced were of two kinds.
 
@@ -22,3 +22,5 @@ the first by its own clock, and the second 21 s later, under a rest of 25 s.
 A third kind needs a rest that is shorter than a cancel's ramp, or than the restore window after an amend. An event can take a device from there once the rest has passed since its time in the newest revision,
 which an offline device has missed (`OfflineUsageTest.takesNoDeviceFromARampThatItMayHaveMissed`, expected to fail). Counting from the latest end of any revision was tried and undone:
 in an independent test, an emergency then got 0 of 23 online devices that had rested.
+
+**Fixed since.** [Curtailment periods and `start_by`](../curtailment-periods.md) ended all three kinds, and the three tests pass. [Firmware that ignores `start_by`](../curtailment-periods.md#firmware-without-start_by) can still cut its rest short.

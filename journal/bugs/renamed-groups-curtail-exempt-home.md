@@ -18,9 +18,9 @@ has no name, is applied as before.
 
 The name's bytes in each command. A device that is renamed during an event can be released until the sweep has attached it again.
 
-## Open
+## What it left
 
-A curtailment that was read before the rename may still be served under the former name until its send permit ends, about 9 s later.
+A curtailment that was read before the rename may still be served under the former name until its send permit ends, about 9 s later. That has been [fixed since](renamed-group-served-after-acknowledgement.md).
 
 ## Tests
 

@@ -12,9 +12,9 @@
 
 **Cost.** One forecast in each round of a postponed event, not timed. Entries before format version 4 replay as they did.
 
-## Open
+## Further findings
 
-The same test found these. No fix was built. Each has an expected failure in `TargetHoldTest`.
+The same test found these. The [plan over the whole event](../event-plan.md) has since fixed both (`TargetHoldTest.holdsThePreviewedCapacityOfAnEventAsLongAsTheDurationLimit` and the test after it).
 
 | How it showed | Cause | Why the small change is not enough, by reading |
 |---|---|---|

@@ -14,4 +14,4 @@ cut-off one, because a restore of the center must be able to read it. Refusing e
 **Not fixed.** After a restore of the center, a token from after the backup works and is not listed. Refusing unlisted tokens at the center alone would leave them valid in every region, and
 could lock out the only administrator. A fix has to send each issued token to the regions, so that the restore can recover it. That was not attempted.
 
-**Tests.** `RestoredTokensEndToEndTest`, whose second test is expected to fail. The first one's steps failed before the fix.
+**Tests.** `RestoredTokensEndToEndTest`, whose first test's steps failed before the fix. Its second, `restoredCenterListsEveryTokenThatItAccepts`, was expected to fail, and has passed since commit 68414561.

@@ -20,4 +20,6 @@ a limit that had applied only to refused keys. It is now 160 packets of the same
 each refusal had raised their backoff. Such a node now accepts the keys that it has. It sends no curtailment and stores no reading, so a revoked key gains only what the table lists.
 
 **Tests.** `LoginTest.acceptsAValidKeyWithoutAMajority`, `ignoresThePacketsOfAClosedConnectionWhoseKeyTheBarrierRevokes` and `ConnectionLimitsTest.answersThePacketsThatAClientSendsBeforeItsConnack`.
-`LaggingNodeUploadTest.observesNoStatusUnderAKeyWhoseRevocationItHasMissed` and `LoginTest.acceptsNoKeyWhoseRevocationALaggingNodeHasMissed` are expected to fail.
+`LaggingNodeUploadTest.observesNoStatusUnderAKeyWhoseRevocationItHasMissed` and `LoginTest.acceptsNoKeyWhoseRevocationALaggingNodeHasMissed` were expected to fail.
+
+**Fixed since.** A status now [waits for a barrier](../gateway-refusals-and-addresses.md#a-status-under-a-revoked-key). A node without a majority [still accepts the login](../remaining-access-issues.md), and serves it nothing.

@@ -1,4 +1,4 @@
-# An imported row of several intervals is split wrongly, or refused, near a move (open)
+# An imported row of several intervals was split wrongly, or refused, near a move
 
 **Found by** an independent test of the operator's tools, once each, on real processes.
 
@@ -12,3 +12,5 @@ Accepting a row that spans a move without that read would turn a refusal into th
 make corrections ambiguous, since two regions would hold the interval.
 
 **Tests.** `ReadingForwardingTest.sharesTheRestOfARowOfWhichOneIntervalWasForwarded` and `importsARowThatSpansAMove` are expected to fail.
+
+**Fixed since.** [Long rows stay whole](../long-rows.md), so none is split. One that spans a move is reported as `unowned`, and the rest of its file is stored. Both tests were [replaced](../ownership-periods.md#replaced-checks).

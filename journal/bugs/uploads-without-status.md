@@ -22,3 +22,7 @@ Committing each displaced device's confirmation would show the outage, as it doe
 An independent test let devices return from an outage just before an event. Their next outage then did not show, and they were paid 36 Wh for 80. The usual length is now the second shortest upload
 before the release, if that is less. The shortest would take a periodic uploader for offline after one partial upload. Results read one more hour of shared devices' readings.
 `ResultParticipantsTest.creditsABacklogWithoutStatusThatFollowsAnEarlierBacklog` shows it. Two backlogs with fewer than two ordinary uploads around them still look like periodic uploads.
+
+## Replaced since
+
+[Curtailment periods](../curtailment-periods.md) decide the credit without the length of an upload, which ended these limits. The tests above were [removed with the rule](../curtailment-periods.md#replaced-tests).
