@@ -130,6 +130,7 @@ CHANGES: list[tuple[str, str, Any]] = [
     ("charger_login", "http_status", 401),
     ("equipment_evidence", "pages.*.readings.*.energy_wh.*", lambda energy_wh: 2 * energy_wh),
     ("equipment_evidence", "pages.*.rows", repeat_items),
+    ("equipment_evidence", "pages.*.readings.*.interval_offsets", []),
     ("ledger", "runs", lambda runs: runs + runs[1:]),
     ("ledger", "runs.*.billing", lambda text: text + text.partition("\n")[2]),
     ("ledger", "runs.*.line_count", 1),

@@ -17,9 +17,9 @@ def get_kind(entry: Json) -> str:
     return "cloud" if entry["process_id"] == "cloud" else "charger"
 
 
-def find_effective_time(requests: list[Request], event_id: str) -> float:
+def find_effective_time(requests: list[Request], event_id: str, region: str) -> float:
     return min(
-        (time for request in requests if request.subject_id == event_id for time in request.effective_times.values()),
+        (request.effective_times.get(region, math.inf) for request in requests if request.subject_id == event_id),
         default=math.inf,
     )
 
@@ -27,6 +27,7 @@ def find_effective_time(requests: list[Request], event_id: str) -> float:
 def check_equipment_commands(history: History) -> None:
     creates = [request for request in history.requests["create_equipment_event"] if not request.is_refused]
     cancels, amends = history.requests["cancel_equipment_event"], history.requests["amend_equipment_event"]
+    region = history.entries["note"][0]["options"]["regions"][0]  # It has all equipment.
     highest_numbers: dict[str, list[int]] = {}
     release_times: dict[str, float] = {}
     for entry in history.entries["equipment_command"]:
@@ -48,7 +49,7 @@ def check_equipment_commands(history: History) -> None:
         if not create:
             continue
         event_id, delay_s = create[0].body["event_id"], MAX_SEND_DELAYS_S[kind] + CLOCK_TOLERANCE_S
-        cancel_time = find_effective_time(cancels, event_id)
+        cancel_time = find_effective_time(cancels, event_id, region)
         history.check_case(
             f"P4 {kind}: no curtailment is sent after the bound", time <= cancel_time + delay_s, cancel_time, entry
         )
@@ -59,7 +60,7 @@ def check_equipment_commands(history: History) -> None:
         ends += [
             parse_time(request.body["end"]) for request in amends if request.subject_id == event_id and not request.is_refused
         ]
-        if len(ends) > 1 and time > (amend_time := find_effective_time(amends, event_id)):
+        if len(ends) > 1 and time > (amend_time := find_effective_time(amends, event_id, region)):
             name = "an amended end holds after the bound" if time > amend_time + delay_s else "an amended end holds at once"
             prefix = "" if time > amend_time + delay_s else "note: "
             history.check_case(f"{prefix}P5 {kind}: {name}", schedule["end"] <= ends[-1], amend_time, ends, entry)
@@ -122,6 +123,11 @@ def check_equipment_readings(history: History) -> None:
     for entry in history.entries["vendor_usage"]:
         for index, energy_wh in enumerate(entry["energy_wh"]):
             true_values[entry["equipment_id"], entry["start"] + index * READING_INTERVAL_S] = energy_wh
+    # A charger sends its samples in order. The batch API has no acknowledgement, so each served interval counts.
+    acknowledged_ends: dict[str, float] = {}
+    for entry in history.entries["samples_stored"]:
+        if entry["time"] < history.phase_times["final"]:
+            acknowledged_ends[entry["equipment_id"]] = max(entry["until"], acknowledged_ends.get(entry["equipment_id"], 0))
     shares: dict[tuple[str, int], Fraction] = defaultdict(Fraction)
     for entry in history.finals["equipment_evidence"]:
         start, end = get_window(entry["manifest"]["parameters"])
@@ -133,7 +139,8 @@ def check_equipment_readings(history: History) -> None:
                 if (device_id, time) not in true_values or history.may_have_lost_readings(time, time + 60):
                     continue
                 kind = device_id.split("-")[0]
-                history.check_case(f"note: P7 {kind}: a result has each reading", offset in values, device_id, time)
+                if kind != "charger" or time + READING_INTERVAL_S <= acknowledged_ends.get(device_id, 0):
+                    history.check_case(f"P7 {kind}: a result has each reading", offset in values, device_id, time)
                 if offset in values and not values[offset][1] & ESTIMATED_FLAG:
                     history.check_case(
                         f"P7 {kind}: a reading equals the meter's",

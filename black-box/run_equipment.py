@@ -16,7 +16,7 @@ import sys
 import tempfile
 import time
 import traceback
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from functools import partial
@@ -64,7 +64,8 @@ class EquipmentRun:
         self.regions = {device_id: REGIONS[2 * int(device_id.split("-")[1]) // DEVICE_COUNT] for device_id in self.group_ids}
         self.chargers: dict[str, Charger] = {}
         self.exemptions: list[tuple[str, str, float, float]] = []  # Tuples (device_id, site, acknowledgement, removal).
-        self.unenrolled_ids: set[str] = set()  # The devices that have been removed or at another connector.
+        # When each device was removed or at another connector.
+        self.unenrolled_periods: dict[str, list[tuple[float, float]]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
         self.violations: list[str] = []
         connectors: list[tuple[str, str, int, Json]] = [
@@ -154,7 +155,7 @@ class EquipmentRun:
                         charger.process_ids = self.process_ids["ocpp", destination]
                 time.sleep(generator.uniform(5, 30))
             return
-        self.unenrolled_ids.add(device_id)
+        start_time = time.time()
         if action == "removal":
             response = self.send_committed("/v1/device-removals", {"device_ids": [device_id]})
         else:
@@ -165,6 +166,7 @@ class EquipmentRun:
             wait_until(lambda: self.import_devices([device_id])["http_status"] in (200, 202), RECOVERY_TIMEOUT_S, 2),
             f"device_id={device_id} cannot be enrolled again",
         )
+        self.unenrolled_periods[device_id].append((start_time, time.time()))
         if charger := self.chargers.get(device_id):
             charger.key = wait_until(partial(export_credentials, self.cluster, [device_id]), RECOVERY_TIMEOUT_S, 1)[0]["key"]
 
@@ -270,7 +272,7 @@ class EquipmentRun:
         ]
 
     def list_acknowledged_readings(self, device_id: str) -> dict[int, int]:
-        """Returns the energy by start. The batch API has no acknowledgement, so each published interval counts."""
+        """Returns the energy by start. The batch API has no acknowledgement, so each interval at that connector counts."""
         if charger := self.chargers.get(device_id):
             times = dict(charger.acknowledgement_times)
             return {
@@ -288,15 +290,19 @@ class EquipmentRun:
         return {
             start: READING_INTERVAL_S - self.cloud.count_curtailed_seconds(device_id, start)
             for start in range(self.cloud.start_s, int(self.deadline), READING_INTERVAL_S)
+            if not any(first - READING_INTERVAL_S < start < last for first, last in self.unenrolled_periods[device_id])
         }
 
     def check_readings(self) -> None:
         """An imported estimate counts only where no reading is stored, and a true value conflicts only with a wrong one."""
-        for device_id in sorted(self.group_ids.keys() - self.unenrolled_ids):
+        for device_id in sorted(self.group_ids):
             readings = {
                 start: energy for start, energy in self.list_acknowledged_readings(device_id).items() if start < self.deadline
             }
             self.counts[f"reading, {device_id.split('-')[0]}"] += len(readings)
+            self.counts["reading of a device that was ever unenrolled"] += len(readings) * bool(
+                self.unenrolled_periods[device_id]
+            )
             for quality, problem_count in (("estimated", "counted_count"), ("actual", "conflict_count")):
                 rows = [
                     f"{device_id},{format_time(start)},{READING_INTERVAL_S},{energy},{quality}\n"

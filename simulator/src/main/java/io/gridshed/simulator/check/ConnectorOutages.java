@@ -40,7 +40,7 @@ final class ConnectorOutages {
         return periods;
     }
 
-    /** @param isImpaired whether, after {@code record}, a process is stopped or has a blocked link */
+    /** @param isImpaired whether, after {@code record}, a process is stopped or cut off from its region */
     void addRecord(ServerFaultRecord record, Predicate<Server> isImpaired) {
         if (record.action().equals(ServerStep.RESTART)) {
             startingProcesses.addAll(record.servers());

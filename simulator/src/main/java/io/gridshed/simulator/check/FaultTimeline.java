@@ -102,17 +102,34 @@ final class FaultTimeline {
 
     /** Returns the end of the first {@code durationMicros} from {@code fromMicros} on in which all {@code regions} had a quorum, and a path to the devices of {@code connectorName}. */
     long findEndOfService(List<String> regions, String connectorName, long fromMicros, long durationMicros) {
-        if (fromMicros == RunFacts.NEVER) {
-            return RunFacts.NEVER;
-        }
-        RangeSet<Long> periods = TreeRangeSet.create(List.of(Range.closedOpen(fromMicros, RunFacts.NEVER)));
-        regions.forEach(region -> periods.removeAll(getOutagePeriods(region)));
-        regions.forEach(region -> periods.removeAll(connectorOutages.getPeriods(connectorName, region)));
-        return periods.asRanges().stream()
+        return listServicePeriods(regions, connectorName, fromMicros).stream()
                 .filter(period -> period.upperEndpoint() - period.lowerEndpoint() >= durationMicros)
                 .mapToLong(period -> period.lowerEndpoint() + durationMicros)
                 .findFirst()
                 .orElse(RunFacts.NEVER);
+    }
+
+    /** Like {@link #findEndOfService}, but an outage only suspends the count of {@code durationMicros}. */
+    long findEndOfCumulativeService(List<String> regions, String connectorName, long fromMicros, long durationMicros) {
+        long remainingMicros = durationMicros;
+        for (Range<Long> period : listServicePeriods(regions, connectorName, fromMicros)) {
+            long lengthMicros = period.upperEndpoint() - period.lowerEndpoint();
+            if (lengthMicros >= remainingMicros) {
+                return period.lowerEndpoint() + remainingMicros;
+            }
+            remainingMicros -= lengthMicros;
+        }
+        return RunFacts.NEVER;
+    }
+
+    private Set<Range<Long>> listServicePeriods(List<String> regions, String connectorName, long fromMicros) {
+        if (fromMicros == RunFacts.NEVER) {
+            return Set.of();
+        }
+        RangeSet<Long> periods = TreeRangeSet.create(List.of(Range.closedOpen(fromMicros, RunFacts.NEVER)));
+        regions.forEach(region -> periods.removeAll(getOutagePeriods(region)));
+        regions.forEach(region -> periods.removeAll(connectorOutages.getPeriods(connectorName, region)));
+        return periods.asRanges();
     }
 
     /** Returns the end of a pause of a process of {@code connectorName} that includes {@code micros}, or else {@code micros}. */
@@ -156,10 +173,7 @@ final class FaultTimeline {
         }
         connectorOutages.addRecord(
                 record,
-                process -> stoppedServers.contains(process)
-                        || blockedLinks.stream()
-                                .anyMatch(link -> link.source().equals(process)
-                                        || link.destination().equals(process)));
+                process -> stoppedServers.contains(process) || isCutOffFromQuorum(process, record.completedMicros()));
         if (!blockedLinks.isEmpty()) {
             partitionPeriods.add(Range.atLeast(record.startedMicros()));
         } else if (wasPartitioned) {
@@ -181,6 +195,18 @@ final class FaultTimeline {
                 outages.add(Range.closedOpen(record.startedMicros(), Math.max(quorumMicros, record.completedMicros())));
             }
         }
+    }
+
+    /** Returns whether a connector's {@code process} has a blocked link, and reaches no ready voter of its region's majority. */
+    private boolean isCutOffFromQuorum(Server process, long nowMicros) {
+        String region = Server.parseRegion(process.site());
+        return blockedLinks.stream()
+                        .anyMatch(link -> link.source().equals(process)
+                                || link.destination().equals(process))
+                && listConnectedVoters(region, votersBySite.get(region).size() / 2 + 1)
+                        .flatMap(Set::stream)
+                        .filter(voter -> readyMicrosByServer.getOrDefault(voter, 0L) <= nowMicros)
+                        .allMatch(voter -> isBlocked(process, voter));
     }
 
     /** The restart rule: a starting node waits until it reaches so many other voters that they alone are a majority. */

@@ -78,23 +78,18 @@ final class VendorQueues {
     boolean isReleaseOverdue(int device, long acknowledgedMicros, long nowMicros) {
         DeviceLogRow last = lastRows[device];
         LoggedCommand command = last == null ? null : last.command();
-        return last != null
-                && command != null
+        return command != null
                 && command.isCurtailment()
                 && nowMicros > acknowledgedMicros
-                && Math.min(nowMicros, command.expiresAtMicros())
-                        > findEndOfService(
-                                device,
-                                Math.max(acknowledgedMicros, last.timeMicros()),
-                                RunFacts.RELEASE_TIMEOUT_MICROS);
+                && Math.min(nowMicros, command.expiresAtMicros()) > findReleaseDeadline(device, acknowledgedMicros);
     }
 
-    private long findEndOfService(int device, long fromMicros, long durationMicros) {
-        return facts.faults.findEndOfService(
+    private long findReleaseDeadline(int device, long acknowledgedMicros) {
+        return facts.faults.findEndOfCumulativeService(
                 facts.devices.getRegions(device),
                 facts.devices.getAttributes(device).getConnectorName(),
-                fromMicros,
-                durationMicros);
+                acknowledgedMicros,
+                RunFacts.RELEASE_TIMEOUT_MICROS);
     }
 
     private static int compareRows(DeviceLogRow row, @Nullable DeviceLogRow other) {

@@ -49,6 +49,10 @@ public record ServerFaultRecord(
             return kind + "@" + region;
         }
 
+        public static String parseRegion(String site) {
+            return site.substring(site.indexOf('@') + 1);
+        }
+
         public static boolean isConnectorSite(String site) {
             return site.contains("@");
         }

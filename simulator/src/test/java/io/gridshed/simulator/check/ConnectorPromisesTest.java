@@ -7,6 +7,7 @@ import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,8 +42,19 @@ class ConnectorPromisesTest {
         assertOutcome(releaseDevice(history, releaseSeconds), isKept, Promise.P4, "was sent nothing");
     }
 
+    @ParameterizedTest
+    @CsvSource({"ocpp,2,false", "ocpp,3,true", "mqtt,2,false", "mqtt,3,true"})
+    void requiresAReleaseWhileTheProcessReachesANode(String transport, int blockedNodeCount, boolean isKept) {
+        HistoryBuilder history = createHistory(transport).cancelEvent(20, HistoryBuilder.ALL_REGIONS);
+        String[] peerIds =
+                HistoryBuilder.NORTH_NODES.subList(0, blockedNodeCount).toArray(String[]::new);
+        addFault(history, 19, ServerStep.PARTITION_LINK, transport, "first", peerIds);
+        addFault(history, 100, ServerStep.HEAL_LINK, transport, "first", peerIds);
+        assertOutcome(releaseDevice(history, 150), isKept, Promise.P4, "was sent nothing");
+    }
+
     private static HistoryBuilder createHistory(String transport) {
-        return new HistoryBuilder(200)
+        return new HistoryBuilder(200, HistoryBuilder.NORTH_NODES, HistoryBuilder.CENTER_NODES)
                 .addConnectorDevice("d", transport)
                 .submitEvent(10)
                 .addRound(10.5, "north", 1, "d")
@@ -55,13 +67,17 @@ class ConnectorPromisesTest {
                 .addRow(seconds, "d", DeviceLogKind.CURTAILMENT_ENDED);
     }
 
-    private static void addFault(HistoryBuilder history, double seconds, String action, String kind, String processId) {
+    private static void addFault(
+            HistoryBuilder history, double seconds, String action, String kind, String processId, String... peerIds) {
         long timeMicros = HistoryBuilder.toMicros(seconds);
         var process =
                 new ServerFaultRecord.Server(processId, ServerFaultRecord.Server.formatConnectorSite(kind, "north"));
+        List<ServerFaultRecord.Server> peers = Stream.of(peerIds)
+                .map(id -> new ServerFaultRecord.Server(id, "north"))
+                .toList();
         history.addRecord(
                 HistoryFile.SERVER_FAULTS,
-                new ServerFaultRecord(timeMicros, timeMicros, action, List.of(process), List.of(), null));
+                new ServerFaultRecord(timeMicros, timeMicros, action, List.of(process), peers, null));
     }
 
     private static void assertOutcome(HistoryBuilder history, boolean isKept, Promise promise, String violationText) {

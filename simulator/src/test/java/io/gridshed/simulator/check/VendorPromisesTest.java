@@ -55,6 +55,25 @@ class VendorPromisesTest {
     }
 
     @Test
+    void countsTheTimeBeforeAnOutageToo() {
+        createCancelWithOutage("acme", 140)
+                .addRow(215, "v1", TRANSMITTED, createRelease(12))
+                .assertKeeps(Promise.P4);
+        createCancelWithOutage("acme", 140)
+                .addRow(225, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("no release within 60 s", Promise.P4);
+    }
+
+    @Test
+    void extendsThatTimeForNoCurtailmentThatWasInTransit() {
+        createHistory()
+                .cancelEvent(100, ALL_REGIONS)
+                .addRow(130, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .addRow(170, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("no release within 60 s", Promise.P4);
+    }
+
+    @Test
     void ignoresTheOutageOfAnotherCloud() {
         createCancelDuringOutage("other")
                 .addRow(250, "v1", TRANSMITTED, createRelease(12))
@@ -124,12 +143,16 @@ class VendorPromisesTest {
     }
 
     private static HistoryBuilder createCancelDuringOutage(String cloudName) {
+        return createCancelWithOutage(cloudName, 90);
+    }
+
+    private static HistoryBuilder createCancelWithOutage(String cloudName, double outageStartSeconds) {
         return createHistory()
                 .cancelEvent(100, ALL_REGIONS)
                 .addRecord(
                         HistoryFile.SERVER_FAULTS,
                         new ServerFaultRecord(
-                                toMicros(90),
+                                toMicros(outageStartSeconds),
                                 toMicros(200),
                                 DeviceStep.InterruptVendorCloud.ACTION,
                                 List.of(),
