@@ -116,6 +116,16 @@ class ProtectiveImportTest {
         assertThat(importExemptions(services, list).newCount()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"h2,Roe,CPAP,,", "h2,Roe,CPAP,,2020-01-01", "h2,Roe,CPAP,2091-06-30,2020-01-01"})
+    void protectsAHomeWhoseQuotesMayMoveAPastDateIntoItsEnd(String ordinaryRow) throws IOException {
+        String list =
+                "home_id,Name,Equipment,until,Certified\n" + ordinaryRow + "\nh1,\"Doe,Ventilator\",,2020-06-30,\n";
+
+        assertThat(importExemptions(services, list).ambiguousLines()).containsExactly(3L);
+        assertThat(cluster.north.isExempt("d1")).isTrue();
+    }
+
     @Test
     void protectsAHomeInStrayQuotesThatIsEnrolledLater() throws IOException {
         importExemptions(services, "Name,home_id,Account\nRoe,1001,2001\n\"Doe, 1002\",2002,\n");

@@ -21,10 +21,12 @@ import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -226,10 +228,12 @@ class ProgramUsagePropertyTest {
             }
         }
 
-        /** The settled shares of an interval sum to one, and each interval in which an event curtailed a device within its window has some. */
+        /** The settled shares of an interval sum to one, and each interval in which an event curtailed a device within its window goes to windows alone. */
         void checkCredits() {
             Map<String, Double> shareSums = new HashMap<>();
-            regions.forEach(region -> specs.keySet().forEach(eventId -> addCredits(region, eventId, shareSums)));
+            Set<String> overrunKeys = new HashSet<>();
+            regions.forEach(
+                    region -> specs.keySet().forEach(eventId -> addCredits(region, eventId, shareSums, overrunKeys)));
             shareSums.forEach((key, shareSum) -> assertThat(shareSum).as(key).isCloseTo(1, within(1e-9)));
             for (Device device : devices) {
                 device.eventIdsByCurtailedMillis.forEach((timeMillis, eventId) -> {
@@ -240,7 +244,7 @@ class ProgramUsagePropertyTest {
                                     && timeMillis < revision.spec().getStartMillis());
                     if (times.getStartMillis() <= timeMillis && timeMillis < times.getEndMillis() && !isPostponed) {
                         String key = device.deviceId + " " + timeMillis / INTERVAL_MILLIS;
-                        assertThat(shareSums.containsKey(key))
+                        assertThat(shareSums.containsKey(key) && !overrunKeys.contains(key))
                                 .as(() -> "credits of %s at %d in %s"
                                         .formatted(key, timeMillis, event.revisions())
                                         .replace('\n', ' '))
@@ -250,18 +254,25 @@ class ProgramUsagePropertyTest {
             }
         }
 
-        private static void addCredits(RegionFixture region, String eventId, Map<String, Double> shareSums) {
+        private static void addCredits(
+                RegionFixture region, String eventId, Map<String, Double> shareSums, Set<String> overrunKeys) {
             EventWindow window = EventWindow.computeWindow(region.getEvent(eventId), region.intervalSeconds);
+            int windowIntervalCount = (int) ((window.endMillis() - window.startMillis()) / INTERVAL_MILLIS);
             for (Participant participant :
                     region.listParticipants(eventId, BaselineMethod.CONTROL_GROUP, region.intervalSeconds)) {
-                IntStream.range(0, participant.findSettledEnd((int)
-                                ((window.endMillis() - window.startMillis()) / INTERVAL_MILLIS)))
+                IntStream.range(0, participant.findSettledEnd(windowIntervalCount))
                         .filter(offset -> participant.excludedIntervals().stream()
                                 .allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
-                        .forEach(offset -> shareSums.merge(
-                                participant.deviceId() + " " + (window.startMillis() / INTERVAL_MILLIS + offset),
-                                participant.computeShare(offset, offset + 1).computeFraction(),
-                                Double::sum));
+                        .forEach(offset -> {
+                            String key =
+                                    participant.deviceId() + " " + (window.startMillis() / INTERVAL_MILLIS + offset);
+                            double share =
+                                    participant.computeShare(offset, offset + 1).computeFraction();
+                            shareSums.merge(key, share, Double::sum);
+                            if (offset >= windowIntervalCount && share > 0) {
+                                overrunKeys.add(key);
+                            }
+                        });
             }
         }
 

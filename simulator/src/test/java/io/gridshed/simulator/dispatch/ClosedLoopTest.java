@@ -373,6 +373,9 @@ class ClosedLoopTest {
                         .average()
                         .orElseThrow())
                 .isBetween(0.68 * TARGET_WATTS, 0.72 * TARGET_WATTS);
+        assertThat(events)
+                .extracting(trial -> (double) trial.getSpec().getTargetWatts())
+                .allSatisfy(watts -> assertThat(watts).isBetween(0.65 * TARGET_WATTS, 0.75 * TARGET_WATTS));
         assertThat((double) holdTargetAfterOptOuts(0.8, 1).getSpec().getTargetWatts())
                 .isLessThan(0.45 * TARGET_WATTS);
     }

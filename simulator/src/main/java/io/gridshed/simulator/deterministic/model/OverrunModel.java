@@ -8,23 +8,17 @@ import java.util.List;
 public final class OverrunModel {
     private record RegionalDevice(String region, String deviceId) {}
 
-    private static final class LoggedCommand {
-        private final long commandIndex;
-        private final long timeMillis;
-        private final String curtailingEventId;
-        private final String rampEventId;
-        private long confirmedMillis = Long.MAX_VALUE;
-        private long confirmationIndex = Long.MAX_VALUE;
-
-        LoggedCommand(long commandIndex, long timeMillis, String curtailingEventId, String rampEventId) {
-            this.rampEventId = rampEventId;
-            this.commandIndex = commandIndex;
-            this.timeMillis = timeMillis;
-            this.curtailingEventId = curtailingEventId;
+    private record LoggedCommand(long commandIndex, long timeMillis, String curtailingEventId, String rampEventId) {
+        /** A ramp continues whichever curtailment the device holds, so it ends none of another event. */
+        boolean isRampOfOtherEvent(String eventId) {
+            return !rampEventId.isEmpty() && !rampEventId.equals(eventId);
         }
     }
 
+    private record Confirmation(LoggedCommand command, long logIndex, long timeMillis) {}
+
     private final ListMultimap<RegionalDevice, LoggedCommand> commandsByDevice = ArrayListMultimap.create();
+    private final ListMultimap<RegionalDevice, Confirmation> confirmationsByDevice = ArrayListMultimap.create();
 
     /**
      * Records the device's command after an entry, unless it is unchanged.
@@ -47,13 +41,12 @@ public final class OverrunModel {
 
     /** Records an entry at {@code logIndex} by which the device has confirmed the command that it had at {@code observedLogIndex}. */
     public void addConfirmation(String region, String deviceId, long observedLogIndex, long logIndex, long timeMillis) {
-        commandsByDevice.get(new RegionalDevice(region, deviceId)).reversed().stream()
-                .dropWhile(command -> command.commandIndex > observedLogIndex)
-                .takeWhile(command -> command.confirmationIndex == Long.MAX_VALUE)
-                .forEach(command -> {
-                    command.confirmedMillis = timeMillis;
-                    command.confirmationIndex = logIndex;
-                });
+        var device = new RegionalDevice(region, deviceId);
+        commandsByDevice.get(device).reversed().stream()
+                .filter(command -> command.commandIndex <= observedLogIndex)
+                .findFirst()
+                .ifPresent(
+                        command -> confirmationsByDevice.put(device, new Confirmation(command, logIndex, timeMillis)));
     }
 
     /**
@@ -63,27 +56,19 @@ public final class OverrunModel {
      */
     boolean mayOverrun(
             String region, String deviceId, String eventId, long cutIndex, long windowEndMillis, long untilMillis) {
-        List<LoggedCommand> commands = commandsByDevice.get(new RegionalDevice(region, deviceId)).stream()
+        var device = new RegionalDevice(region, deviceId);
+        List<LoggedCommand> commands = commandsByDevice.get(device).stream()
                 .takeWhile(command -> command.timeMillis <= windowEndMillis)
                 .dropWhile(command -> !command.curtailingEventId.equals(eventId))
                 .takeWhile(command -> command.commandIndex <= cutIndex)
+                .filter(command -> !command.isRampOfOtherEvent(eventId))
                 .toList();
-        if (commands.size() <= 1) {
-            return false;
-        }
-        LoggedCommand last = commands.getLast();
-        if (last.rampEventId.isEmpty() || last.rampEventId.equals(eventId)) {
-            return isUnconfirmed(last, cutIndex, untilMillis);
-        }
-        // A ramp continues whichever curtailment the device holds, so only the commands before and after it are
-        // evidence.
-        List<LoggedCommand> all = commandsByDevice.get(new RegionalDevice(region, deviceId));
-        int nextIndex = all.indexOf(last) + 1;
-        return (nextIndex == all.size() || isUnconfirmed(all.get(nextIndex), cutIndex, untilMillis))
-                && (commands.get(commands.size() - 2).confirmationIndex > Math.min(cutIndex, last.commandIndex));
-    }
-
-    private static boolean isUnconfirmed(LoggedCommand command, long cutIndex, long untilMillis) {
-        return command.confirmationIndex > cutIndex || command.confirmedMillis >= untilMillis;
+        return commands.size() > 1
+                && confirmationsByDevice.get(device).stream()
+                        .filter(confirmation ->
+                                confirmation.logIndex <= cutIndex && confirmation.timeMillis < untilMillis)
+                        .map(Confirmation::command)
+                        .noneMatch(command -> command.commandIndex >= commands.getLast().commandIndex
+                                && !command.isRampOfOtherEvent(eventId));
     }
 }

@@ -47,4 +47,16 @@ class OverrunModelTest {
 
         assertThat(overruns.mayOverrun("north", "d0", "E1", 50, 60_000, 90_000)).isEqualTo(isOverrunExpected);
     }
+
+    @ParameterizedTest
+    @CsvSource({"20, false", "30, true"})
+    void takesADisplacementThatIsConfirmedAfterTheRampAsEvidence(long observedLogIndex, boolean isOverrunExpected) {
+        var overruns = new OverrunModel();
+        overruns.addCommand("north", "d0", 10, 5000, "E1", "");
+        overruns.addCommand("north", "d0", 20, 10_000, "E2", "");
+        overruns.addCommand("north", "d0", 30, 12_000, "", "E2");
+        overruns.addConfirmation("north", "d0", observedLogIndex, 31, 13_000);
+
+        assertThat(overruns.mayOverrun("north", "d0", "E1", 50, 60_000, 90_000)).isEqualTo(isOverrunExpected);
+    }
 }
