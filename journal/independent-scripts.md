@@ -62,6 +62,27 @@ answers `GetCompositeSchedule` and starts its transaction. Two of the 316 lacked
 | `recovery/connector_misses_restored_nodes`, `premises_partitions_lost_in_archive_move` | The same, and each procedure has a new step | They pass with the connector's new bundle and no restart, and with `archive adopt` |
 | `storage/shorter_retention_frees_no_full_disk` | Nodes now [refuse readings](bugs/readings-fill-every-disk.md) before their disks are full, and do not exit | It passes with 12 MiB above the reserve, and a refused import as its precondition |
 
+### Review of these adaptations
+
+Someone who made none of them compared each with its original script, by reading. The adapted copies were not kept, so the verdicts rest on the table above.
+
+| Script | Does it still assert the promise? |
+|---|---|
+| `move_before_cancelled_event_unpaid`, `move_interval_paid_wrongly` | Yes. The replacement requires that the destination curtails each group, and that the obeyed event alone pays |
+| `split_row_near_move` | **A changed rule.** The energy is still exact. The original requires that a region accepts a row that spans a move; the replacement requires that it is reported and counts nowhere, a [known issue](../docs/known-issues.md) |
+| `restored_source_pays_move_twice`, `restored_source_after_cancel_pays_once` | The assertion, but **not the trigger:** the source now knows of the move. For one that does not, `RebuiltOwnershipTest` checks the ownership in process |
+| `openadr_operator_amend_outlasts_step` | Half. An operator's target still ends at the next step. The reversal is right: the old expectation was on the list of known bugs, and curtails homes after an acknowledged end |
+| `unrelated_columns_refuse_file` | Yes for its 17 columns. The address has as many values as a row, so a message that names its line is allowed |
+| `rebalancing_drains_a_region`, `faulty_meter_readings` | Yes. `confirm` only passes the guard, and the bounds are unchanged. But the first then delivers 2.6 times the capacity that the guard had forecast, which is not traced |
+| `home_energy_omits_unread_meter` | Yes, if the start precedes the event. Otherwise no row would be missing, and the script would fail |
+| `backup_of_disk_copy_credits_twice` | **No.** `archive restore` does not use the copy, so the bound cannot fail. The fix and its tests [went with the procedure](archive.md) in a857c13c, and the manual now forbids starting a site from copies. A copy's backup with `--ignore-archive` may credit twice again, and is untested |
+| `upgrade_diverges_replicas`, `moved_device_keeps_old_meter_range`, `battery_command_has_no_power_limit`, `second_upgrade_restores_abandoned_history` | Yes. Only the set-up or a path changed |
+| `election_skips_joint_consensus` | Yes. It still requires that the change has begun, that the leader has stepped down and that the vote is stored |
+| `openadr_deleted_event_resumes` | Yes, for a link that heals within the gap. A region that is still cut off resumes the deleted event, as P9 says |
+| `connector_misses_restored_nodes` | Yes, and stricter without the restart |
+| `premises_partitions_lost_in_archive_move` | Yes, if `archive status --verify` passes. Otherwise the script returns before its check, and the table does not say which occurred |
+| `shorter_retention_frees_no_full_disk` | Yes, for disks that readings fill. A disk that is already full must be enlarged, so the runbook promises less than the script did |
+
 ## At a889b3c2
 
 | Script | Commit | Runs that passed |

@@ -1,7 +1,7 @@
 # Review of the checks that changed after 44df8a5a
 
 A wrong test may be replaced only by one as strict. This review covers 44df8a5a to afe9ece3, and the checks that were narrowed before. Its author wrote none of those changes.
-It read every removed line of the Java tests, the checkers, `black-box/` and `fault-tests/`. Verdicts are by reading, unless they name a run. The restored checks have had no second reader.
+It read every removed line of the Java tests, the checkers, `black-box/` and `fault-tests/`. Verdicts are by reading, unless they name a run. The [second review](#second-review-afe9ece3-to-610c195b) read the restored checks.
 
 ## Weakened, and restored
 
@@ -73,3 +73,86 @@ It now reads the log only up to the version's cut.
 
 `SharedPagesTest` had lost its leader on a saturated machine. A separate JVM with four busy threads, on four cores at a load average of 150, reached 12 safepoints in at most 59 and 22 ms in two runs.
 With those threads at a nice value of 15, as the result workers have, it took up to 2,017 and 453 ms. The control log's election timeout is 500 ms. So the suspected cause exists. We did not measure it in the product, and changed nothing.
+
+## Second review: afe9ece3 to 610c195b
+
+Its author wrote none of these changes, nor the first review. It read every removed line of the tests, checkers and models in that range, and the older changes that the last table names. What it narrowed has had no second reader.
+
+### Weakened, and restored
+
+| Check | What it had lost | Now |
+|---|---|---|
+| `OverrunModel`, after seed 132 | The old model was wrong: a device that misses a displacing command continues the first event through the second one's ramp, as [seed 1957001](curtailment-periods.md#a-ramp-of-another-event) showed on real processes. But the new one also ignored a confirmation of the displacing command that was logged after the ramp | Only the confirmation of another event's ramp is no evidence, as in the manual |
+| `ProgramUsagePropertyTest` | The sum rightly includes overruns, which are paid. But an overrun could then take an interval in which a window had curtailed the device | Such an interval goes to windows alone. A product that gives it to the overrun fails on that assertion |
+| `ProtectiveImportTest` | Two refusals became exemptions, which protect more. The list with an ordinary row beside the ambiguous one was dropped, and a later fix made other rows evidence | That list is back, with two variants. The product protects the home in each |
+| `ClosedLoopTest` in df6ec3a0 | No bound on a single seed. The five shares are 545 to 569 kW, with a standard deviation of 10, so the old lower bound of 544 was within the sampling error | Each seed must also be within 520 to 600 kW. The comparison with the measured capacity **still holds only for its seed:** seeds 2 and 3 are 4.1% and 4.7% below it, where 4% is allowed |
+
+### Not restored
+
+| Check | Verdict |
+|---|---|
+| `UnconfirmedCommandCreditTest` | Three tests became expected failures when their fix was undone, and two lost their premises case. The bug is listed. The changed amount, 3,200 cents for 600, is right: that device obeyed |
+| `StandingDispatchTest` | Its partitions and restores went with the [dropped fix](standing-events.md#a-paused-event-that-is-reused), before its first commit. They fail on a listed bug. Only the restore has an expected failure; a region that is cut off at the creation has none |
+
+### As strict, stricter, or following a changed rule
+
+| Check | Verdict |
+|---|---|
+| `BillingDifferenceTest` | One more payee is listed as ambiguous. No amount changed, and an explained payee must still be absent |
+| `ApprovalThresholdPropertyTest` | Stricter: it also moves shares, and does so during a deferred increase |
+| `expected_payments.py` | d28e4255 moved it from `fault-tests/`; it was not deleted. The first nonzero season rate and the scaling of a premises split follow the manual, and cents are still compared exactly. The exception for `ineligible` came and went. The scaling reads a row's own commands, so it cannot find wrong ones |
+| `final_state.py`, `result_checks.py`, `service_checks.py` | The first review's changes are stricter. d28e4255's exceptions after a lost site lie within the archive's lag, and its filter of listed devices drops only those that no check read |
+| `cluster.py` | Code moved. It waits 300 s for the first start instead of 180, which is no promise |
+| `ArmChecker`, `PeriodChecker`, `DeviceStatusChecker`, `ObservationChecker` | The same conditions, which now count their cases |
+| `CheckReport`, `Simulation`, `EventModel`, `SimulatedApprover`, `RegionAutonomyChecker`, `EventAccuracyTest`, `ReadingsStallTest`, `StrayQuotesTest` | Stricter |
+| `PremisesMetersTest`, `ReadingsCommandTest`, `ReadingFormatTest` | Each lost an expected failure, and no assertion |
+| `LedgerFixture`, `EquipmentReleasesTest`, `KeptSeasonCreditsTest`, `SimulatedRegion`, `ScriptedRegion` | Only helpers changed. The old cases remain |
+| `StepPlannerTest` | An endless schedule is now followed, so the same document is refused for its number of steps |
+| `InjectedBugTest` | Six first seeds moved with the simulation's new draws. Each bug must still be found |
+| `manual_procedures.py` | It waits for a new region before it sets a program, which needs that region |
+| `RestoreSourceEndToEndTest`, `ReconciliationTest` | Confirmed. A plain exemption does not wait for the archive, and a held delivery is the state that the second test names |
+| `ConsoleReviewTest`, `ConsoleStateTest` | No assertion was lost. The first now always meets the guard on the target, and its failure's cause remains inferred |
+
+## The checkers' exceptions for connectors
+
+Each was compared with [the guarantees](../docs/reference/guarantees.md#behind-a-connector). The simulation uses the history check, and has chargers and MQTT but no cloud. At 44df8a5a the black-box test had no connector.
+
+| History check | At 44df8a5a | At 610c195b | Now |
+|---|---|---|---|
+| P1, cloud: an older state is accepted | For 35 s | The same | As the page |
+| P2, equipment | Only the event is compared | The same | As the page |
+| P4, charger: a curtailment is written after the acknowledgement | For 8 s, and its transit | Only its transit | As the page |
+| P4, cloud: one is accepted after it | For 45 s after any outage | For 35 s, from the end of a pause that includes the acknowledgement | As the page |
+| P4, P6: no release is due | While any process of a charger's or cloud's connector has a fault | While all have one, **even a single blocked link** | While none runs and reaches a ready voter of the majority |
+| P4, P6, cloud: the release's 60 s | **Restart at each outage, and at a late curtailment** | The same | Count from the acknowledgement, and an outage only suspends them |
+| P4, cloud: the vendor's delivery to the device | Not checked | The same | As the page |
+
+| Black-box test | At 610c195b | Now |
+|---|---|---|
+| P4, P5: a command in transit | 0.5 s for a charger, and 5 s for a cloud | As the page |
+| P7: a result lacks a reading of equipment | **Never failed a run** | Fails for a charger's acknowledged samples and a cloud's served intervals. One run held in 182 and 256 cases |
+| P7 in `run_equipment.py` | **Omitted every device that was ever removed or at another connector** | Omits only a batch cloud's intervals in that time |
+| P6, P7 in `run_equipment.py`: a lost region | What it acknowledged within the archive's lag | As the page |
+| P4: the release | Checked only after the faults | The same. Only the history check has the 60 s of each cancel |
+
+The bold exceptions were wider than the page. The page lost the 8 s of a charger and the 10 s of a cloud, and an import waits only for its own devices. It gained three conditions on how long an exemption stays `pending`, none of which permits a curtailment.
+
+The narrower history check and `OverrunModel` passed seeds 1 to 135 of the simulation, and their new tests failed before the change. No scenario with a cloud was run with them.
+
+**One check was wrong, and is now looser.** The black-box test took a cancel or amend for effective once any region had it. In one run an amend was `pending` for the chargers' cut-off region, which gave 3 false violations of P5. It now takes the time of that region.
+That run had one node per site and 12 devices on two cores. It also reported 10 s without an answer to the few devices of one region, which we did not trace.
+
+### Random faults with chargers and both kinds of cloud
+
+No entry had recorded a run of `black-box/run_equipment.py`. Seed 1 at 610c195b, on two cores, had no violation, with the narrower exception above. It had both OCPP versions, a batch cloud and an OpenADR vendor, with 32 devices each.
+
+| | Count |
+|---|---|
+| Events, each cancelled with or without a ramp | 4 |
+| Moves; removals; changes of connector | 22; 6; 6 |
+| Kills, pauses and cuts of nodes; of connectors | 4, 2 and 8; 3, 6 and 6 |
+| Restores of a region | 1 |
+| Acknowledged exemptions of devices that were ever curtailed: chargers, batch, OpenADR | 26, 15, 13 |
+| Readings: chargers, batch, OpenADR | 1,141, 1,752, 1,184, of which 428 had been omitted |
+
+That is one run. It shows that each acknowledged reading is stored with its value; that results count it once is checked only by `run_load.py --with equipment`, without OpenADR vendors and moves.
