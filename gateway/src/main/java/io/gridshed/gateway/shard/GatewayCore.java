@@ -160,7 +160,7 @@ public final class GatewayCore {
                         clock, barriers, counters, dependencies.control().getState(), digests, slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
                 createUploadBatcher(dependencies, slots, ReadingSink.Priority.CURRENT),
-                new UnconfirmedCommands(dependencies.control().getState(), digests.getObservations()));
+                new UnconfirmedCommands(clock, dependencies.control().getState(), digests.getObservations()));
         return new GatewayShard(settings, clock, barriers, counters, slots, sessions, budget, handlers);
     }
 

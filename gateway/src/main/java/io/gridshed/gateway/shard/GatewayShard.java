@@ -23,6 +23,7 @@ public final class GatewayShard implements Worker {
     private static final int RELEASE_WEIGHT = 128;
     private static final int CURTAILMENT_WEIGHT = 64;
     private static final int HANDSHAKE_WEIGHT = 64;
+    private static final int OVERDUE_RELEASE_WEIGHT = 64;
     private static final int REQUEST_WEIGHT = 2;
     private static final int OFFLINE_PUSH_WEIGHT = 2;
 
@@ -50,6 +51,9 @@ public final class GatewayShard implements Worker {
 
     /** Precedes {@link #requestQueue} within their common traffic class, so it takes nothing from the pushes. */
     private final RequestQueue priorityQueue;
+
+    /** Of devices that the pushes of their release have missed, so that only a reply delivers it. */
+    private final RequestQueue overdueQueue;
 
     private final UnconfirmedCommands unconfirmedCommands;
     private final RequestQueue handshakeQueue;
@@ -93,6 +97,7 @@ public final class GatewayShard implements Worker {
         confirmationQueue = new TaskQueue(CONFIRMATION_QUEUE_CAPACITY, counters);
         requestQueue = new RequestQueue(counters);
         priorityQueue = new RequestQueue(counters);
+        overdueQueue = new RequestQueue(counters);
         unconfirmedCommands = handlers.unconfirmedCommands();
         handshakeQueue = new RequestQueue(counters);
         rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
@@ -109,6 +114,7 @@ public final class GatewayShard implements Worker {
                 new TrafficClass(RELEASE_WEIGHT, pushes::sendReleases),
                 new TrafficClass(CURTAILMENT_WEIGHT, pushes::sendCurtailments),
                 new TrafficClass(HANDSHAKE_WEIGHT, handshakeQueue::runTasks),
+                new TrafficClass(OVERDUE_RELEASE_WEIGHT, overdueQueue::runTasks),
                 new TrafficClass(REQUEST_WEIGHT, this::runRequests),
                 new TrafficClass(OFFLINE_PUSH_WEIGHT, pushes::sendToOfflineDevices));
     }
@@ -138,7 +144,10 @@ public final class GatewayShard implements Worker {
         if (isUrgentHandshake) {
             return handshakeQueue.getArrivals();
         }
-        return (unconfirmedCommands.mayHoldReplacedLease(deviceIndex) ? priorityQueue : requestQueue).getArrivals();
+        if (!unconfirmedCommands.mayHoldReplacedLease(deviceIndex)) {
+            return requestQueue.getArrivals();
+        }
+        return (unconfirmedCommands.isReleaseOverdue(deviceIndex) ? overdueQueue : priorityQueue).getArrivals();
     }
 
     @Override
@@ -150,6 +159,7 @@ public final class GatewayShard implements Worker {
         probes.advanceTo(nowMillis);
         requestQueue.advanceTo(nowMillis);
         priorityQueue.advanceTo(nowMillis);
+        overdueQueue.advanceTo(nowMillis);
         handshakeQueue.advanceTo(nowMillis);
         updateSaturation();
         recorder.advanceTime();
@@ -172,10 +182,11 @@ public final class GatewayShard implements Worker {
 
     /** Saturation lasts while the socket delivers full batches, unless reading ahead finds more urgent messages. */
     private void updateSaturation() {
+        int priorityTaskCount = priorityQueue.getTaskCount() + overdueQueue.getTaskCount();
         isSaturated = (requestQueue.isOverloaded() || (isSaturated && requestQueue.getTaskCount() > BATCH_SIZE / 2))
                 && !pushes.hasQueuedPushes()
-                && handshakeQueue.getTaskCount() + priorityQueue.getTaskCount() < MIN_READ_AHEAD_HANDSHAKE_COUNT;
-        if (priorityQueue.getTaskCount() > 0) {
+                && handshakeQueue.getTaskCount() + priorityTaskCount < MIN_READ_AHEAD_HANDSHAKE_COUNT;
+        if (priorityTaskCount > 0) {
             readAheadEndMillis = nowMillis + PRIORITY_READ_AHEAD_MILLIS;
         }
         if (isSaturated || requestQueue.hasDroppedTask()) {

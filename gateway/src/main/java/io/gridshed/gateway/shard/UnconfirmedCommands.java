@@ -8,12 +8,17 @@ import io.gridshed.core.region.ShadowTable;
 
 /** Finds the devices whose requests precede routine traffic, because their answers may end a curtailment. Thread-safe. */
 final class UnconfirmedCommands {
+    /** Half of the 60 s within which a release must arrive. By then the pushes of even a large cancel have ended. */
+    private static final int OVERDUE_MILLIS = 30_000;
+
+    private final GatewayClock clock;
     private final RegionState state;
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
 
-    UnconfirmedCommands(RegionState state, DeviceObservations observations) {
+    UnconfirmedCommands(GatewayClock clock, RegionState state, DeviceObservations observations) {
+        this.clock = clock;
         this.state = state;
         registry = state.getRegistry();
         shadows = state.getShadows();
@@ -32,5 +37,10 @@ final class UnconfirmedCommands {
         // Only a period from a former region can end after the present time.
         return shadows.getCurtailmentEndMillis(deviceIndex) > timeMillis - ControlTiming.MAX_LEASE.toMillis()
                 || registry.getLastCurtailmentEndMillis(deviceIndex) > timeMillis;
+    }
+
+    /** Returns whether the curtailment of a device with {@link #mayHoldReplacedLease} should long have ended. */
+    boolean isReleaseOverdue(int deviceIndex) {
+        return shadows.getCurtailmentEndMillis(deviceIndex) < clock.getRegionTimeMillis() - OVERDUE_MILLIS;
     }
 }

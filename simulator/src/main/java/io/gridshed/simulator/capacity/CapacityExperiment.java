@@ -18,6 +18,7 @@ public enum CapacityExperiment {
     STORM_BURST,
     UNEVEN_STORM,
     CANCEL_IN_STORM,
+    RETURN_IN_EVENT,
     POWER_LOSS,
     FEEDER_OUTAGE,
     DISPATCH_AFTER_LOSS,
@@ -56,6 +57,7 @@ public enum CapacityExperiment {
             case STORM_BURST -> runStormBurst(run);
             case UNEVEN_STORM -> runUnevenStorm(run);
             case CANCEL_IN_STORM -> runCancelInStorm(run);
+            case RETURN_IN_EVENT -> runReturnInEvent(run);
             case POWER_LOSS -> runPowerLoss(run);
             case FEEDER_OUTAGE -> runFeederOutage(run);
             case DISPATCH_AFTER_LOSS -> runDispatchAfterLoss(run, /* gapSeconds= */ 0);
@@ -136,6 +138,28 @@ public enum CapacityExperiment {
                 storm.stream().filter(run::wasCurtailed).toList(),
                 home -> home.linkUpMillis,
                 home -> home.syncedMillis);
+    }
+
+    /** Devices that missed a cancel return while the pushes of a larger event and of its cancel wait. */
+    private static void runReturnInEvent(ExperimentRun run) {
+        ModelCell cell = run.cell;
+        run.measureRound("first_event", 0.24, ROUND_COMMIT_SECONDS, 40);
+        List<ModelHome> homes =
+                cell.sampleHomes(cell.homes.stream().filter(run::wasCurtailed).toList(), 0.2);
+        homes.forEach(home -> home.disconnectLink(/* addsBacklog= */ false));
+        cell.runFor(30);
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 70);
+        run.clearCurtailedDevices();
+        run.scheduleReconnects(homes, 1, 100);
+        run.measureRound("event", 0.72, ROUND_COMMIT_SECONDS, 70);
+        List<ModelHome> confirmedHomes = cell.homes.stream()
+                .filter(home -> run.wasCurtailed(home) && home.confirmedMillis != ModelHome.NEVER)
+                .toList();
+        confirmedHomes.forEach(home -> home.updatedMillis = ModelHome.NEVER);
+        long cancelMillis = cell.getNowMillis();
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 110);
+        run.recordDelays("cancel_to_release", confirmedHomes, _ -> cancelMillis, home -> home.updatedMillis);
+        run.recordDelays("return_to_release", homes, home -> home.linkUpMillis, home -> home.updatedMillis);
     }
 
     /** The cancel's times count from the return of power. */

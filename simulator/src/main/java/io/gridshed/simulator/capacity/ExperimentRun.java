@@ -58,6 +58,11 @@ final class ExperimentRun {
         return curtailedIndexes.contains(home.deviceIndex);
     }
 
+    /** Frees the devices of a cancelled event for the next one. */
+    void clearCurtailedDevices() {
+        curtailedIndexes.clear();
+    }
+
     void measureCancel(double commitSeconds, double seconds) {
         measureCommand("cancel", curtailedIndexes, cell.log::cancelEvent, commitSeconds, seconds);
     }

@@ -18,13 +18,12 @@ import io.gridshed.core.time.TimeSource;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
-/** One production state machine with one event, which all nodes of the model read. */
+/** One production state machine with one event at a time, which all nodes of the model read. */
 final class ModelControlLog {
-    private static final String EVENT_ID = "E1";
-
     final RegionStateMachine state = new RegionStateMachine();
     private final TimeSource timeSource;
     private EventSpec event = EventSpec.getDefaultInstance();
+    private int eventCount;
     private int roundCount;
 
     ModelControlLog(TimeSource timeSource, int deviceCount) {
@@ -48,7 +47,7 @@ final class ModelControlLog {
     void curtailDevices(RoaringBitmap deviceIndexes) {
         if (roundCount == 0) {
             event = EventSpec.newBuilder()
-                    .setEventId(EVENT_ID)
+                    .setEventId("E" + ++eventCount)
                     .setRevision(1)
                     .setTargetWatts(1_000_000)
                     .setStartMillis(timeSource.getEpochMillis())
@@ -57,7 +56,7 @@ final class ModelControlLog {
             appendEntry(entry -> entry.setEventSpec(event));
         }
         RoundEntry.Builder round = RoundEntry.newBuilder()
-                .setEventId(EVENT_ID)
+                .setEventId(event.getEventId())
                 .setEventRevision(1)
                 .setPreviousRoundNumber(roundCount)
                 .setAddedDevices(Bitmaps.encodeBitmap(deviceIndexes));
@@ -68,6 +67,7 @@ final class ModelControlLog {
 
     void cancelEvent() {
         appendEntry(entry -> entry.setEventSpec(event.toBuilder().setRevision(2).setIsCancelled(true)));
+        roundCount = 0;
     }
 
     private void appendChange(RegistryChange.Builder change) {

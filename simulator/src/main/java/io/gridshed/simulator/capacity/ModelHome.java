@@ -16,6 +16,10 @@ final class ModelHome {
 
     long linkUpMillis;
     long syncedMillis = NEVER;
+
+    /** When the device first applied a newer state since this was last reset. */
+    long updatedMillis = NEVER;
+
     long drainedMillis = NEVER;
     long confirmedMillis = NEVER;
 
@@ -61,6 +65,7 @@ final class ModelHome {
         isLinkUp = true;
         linkUpMillis = cell.getNowMillis();
         syncedMillis = NEVER;
+        updatedMillis = NEVER;
         drainedMillis = NEVER;
         if (device != null) {
             device.notifyLinkUp(linkUpMillis);
@@ -78,6 +83,9 @@ final class ModelHome {
     }
 
     void recordAppliedIndex(long index) {
+        if (index > appliedIndex) {
+            updatedMillis = Math.min(updatedMillis, cell.getNowMillis());
+        }
         appliedIndex = index;
     }
 

@@ -121,6 +121,27 @@ class CapacityExperimentTest {
     }
 
     @Test
+    void releasesReturningDevicesAheadOfALargeEventsPushes() {
+        Map<String, Double> figures = runExperiment(
+                CapacityExperiment.RETURN_IN_EVENT,
+                Map.of(
+                        "device_count",
+                        4_750_000,
+                        "scale",
+                        500,
+                        "node_count",
+                        6,
+                        "shard_cores",
+                        1,
+                        "link_packets_per_s",
+                        600_000));
+
+        assertThat(figures.get("return_to_release_p95_s")).isLessThan(0.8 * figures.get("cancel_p95_s"));
+        assertThat(figures.get("return_to_release_max_s")).isLessThan(60);
+        assertThat(figures.get("cancel_to_release_max_s")).isLessThan(60);
+    }
+
+    @Test
     void repeatsExactly() {
         Map<String, Integer> overrides = Map.of("device_count", 10_000, "node_count", 3);
 
