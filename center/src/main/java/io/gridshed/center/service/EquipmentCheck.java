@@ -3,29 +3,24 @@ package io.gridshed.center.service;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.server.region.proto.UnreleasedEquipment;
-import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
 import io.gridshed.server.registry.EquipmentQuery;
-import java.util.ArrayList;
+import io.gridshed.server.registry.UnreleasedRegions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -58,35 +53,19 @@ record EquipmentCheck(ConnectorService connectors) {
         Map<String, RoaringBitmap> devicesByRegion = groupByRegion(equipment);
         skippedRegions.forEach(devicesByRegion::remove);
         return devicesByRegion.entrySet().stream()
-                .filter(entry -> fetchUnreleased(entry.getKey(), entry.getValue(), eventId)
-                        .map(unreleased -> !unreleased.isEmpty())
-                        .orElse(true))
+                .filter(entry -> !fetchUnreleased(entry.getKey(), entry.getValue(), eventId)
+                        .isEmpty())
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    /** Returns, by restriction, the regions that answer that they owe its equipment a release. */
+    /** Returns, by restriction, the regions that owe its equipment a release or do not answer. */
     SetMultimap<String, String> findUnreleasedRegions(List<Restriction> restrictions) {
-        SetMultimap<String, String> regionsById =
-                MultimapBuilder.hashKeys().treeSetValues().build();
-        restrictions.stream()
-                .collect(Collectors.groupingBy(
-                        Restriction::getEventId, Collectors.mapping(Restriction::getRestrictionId, Collectors.toSet())))
-                .forEach((eventId, restrictionIds) -> addUnreleasedRegions(restrictionIds, eventId, regionsById));
-        return regionsById;
-    }
-
-    private void addUnreleasedRegions(
-            Set<String> restrictionIds, String eventId, SetMultimap<String, String> regionsById) {
-        Map<String, RoaringBitmap> equipmentById = Maps.toMap(restrictionIds, this::findEquipment);
-        groupByRegion(RoaringBitmap.or(equipmentById.values().iterator())).forEach((region, devices) -> {
-            RoaringBitmap unreleased = fetchUnreleased(region, devices, eventId).orElseGet(RoaringBitmap::new);
-            equipmentById.forEach((restrictionId, equipment) -> {
-                if (RoaringBitmap.intersects(equipment, unreleased)) {
-                    regionsById.put(restrictionId, region);
-                }
-            });
-        });
+        return UnreleasedRegions.findByRestriction(
+                restrictions,
+                group -> Maps.toMap(Lists.transform(group, Restriction::getRestrictionId), this::findEquipment),
+                (equipment, eventId) -> Maps.transformEntries(
+                        groupByRegion(equipment), (region, devices) -> fetchUnreleased(region, devices, eventId)));
     }
 
     private RoaringBitmap findEquipment(String restrictionId) {
@@ -103,7 +82,7 @@ record EquipmentCheck(ConnectorService connectors) {
                 - OwnershipEnds.SKEW_MARGIN_MILLIS;
         Map<String, RoaringBitmap> devicesByRegion = new TreeMap<>();
         for (int index : equipment) {
-            for (String region : listRecentRegions(directory.getOwnershipPeriods(index), minEndMillis)) {
+            for (String region : directory.getOwnershipPeriods(index).listRegionsAfter(minEndMillis)) {
                 devicesByRegion
                         .computeIfAbsent(region, _ -> new RoaringBitmap())
                         .add(index);
@@ -112,7 +91,7 @@ record EquipmentCheck(ConnectorService connectors) {
         VendorGroups groups = directory.getVendorGroups();
         for (var recipients : groups.groupRecipients(equipment).entrySet()) {
             groups.findMembers(recipients.getKey()).stream()
-                    .mapToObj(index -> listRecentRegions(directory.getOwnershipPeriods(index), minEndMillis))
+                    .mapToObj(index -> directory.getOwnershipPeriods(index).listRegionsAfter(minEndMillis))
                     .flatMap(List::stream)
                     .distinct()
                     .forEach(region -> devicesByRegion
@@ -122,35 +101,16 @@ record EquipmentCheck(ConnectorService connectors) {
         return devicesByRegion;
     }
 
-    /** Returns the regions whose ownership has lasted beyond {@code minEndMillis}. */
-    private static List<String> listRecentRegions(OwnershipPeriods periods, long minEndMillis) {
-        List<String> regions = new ArrayList<>();
-        long endMillis = periods.isClosed() ? periods.getEndMillis() : Long.MAX_VALUE;
-        for (var period : periods.list().getPeriodsList().reversed()) {
-            if (endMillis > minEndMillis) {
-                regions.add(period.getRegion());
-            }
-            endMillis = period.getStartMillis();
-        }
-        return regions;
-    }
-
-    /** Returns nothing if the region does not answer. */
-    private Optional<RoaringBitmap> fetchUnreleased(String region, RoaringBitmap devices, String eventId) {
+    /** Returns all of {@code devices} if the region does not answer. */
+    private RoaringBitmap fetchUnreleased(String region, RoaringBitmap devices, String eventId) {
         DeviceDirectory directory = getDirectory();
-        var unreleased = new RoaringBitmap();
-        for (UnreleasedEquipmentRequest request : new EquipmentQuery(
-                        directory.getVendorGroups(), directory::getDeviceId, eventId)
-                .createRequests(devices)) {
-            UnreleasedEquipment answer = connectors
-                    .callRegions(List.of(region), stub -> stub.findUnreleasedEquipment(request))
-                    .get(region);
-            if (answer == null) {
-                return Optional.empty();
-            }
-            unreleased.or(directory.findDevices(answer.getDeviceIdsList()));
-        }
-        return Optional.of(unreleased);
+        return new EquipmentQuery(directory.getVendorGroups(), directory::getDeviceId, eventId)
+                .fetchUnreleased(
+                        devices,
+                        request -> Optional.ofNullable(connectors
+                                .callRegions(List.of(region), stub -> stub.findUnreleasedEquipment(request))
+                                .get(region)),
+                        directory::findDevices);
     }
 
     private CenterReplica getReplica() {

@@ -180,9 +180,12 @@ class ConnectorEndToEndTest {
             assertThat(response.pendingRegions()).containsExactly("south");
             assertThat(response.effectiveRegions()).doesNotContain("south");
         }
-        assertThat(cluster.runForJson("exemption list").findValues("pending_regions"))
-                .isNotEmpty()
-                .allMatch(regions -> regions.toString().equals("[\"south\"]"));
+        for (String command : List.of("exemption list", "exemption list --site south")) {
+            assertThat(cluster.runForJson(command).findValues("pending_regions"))
+                    .as(command)
+                    .isNotEmpty()
+                    .allMatch(regions -> regions.toString().equals("[\"south\"]"));
+        }
         assertThat(cluster.runCli("device import", writeDeviceFile("unrelated,south,battery,5,"))
                         .exitStatus())
                 .isZero();

@@ -37,11 +37,19 @@ public record Exemption(
                 : exemptions.stream().map(Exemption::withoutReason).toList();
     }
 
+    public Exemption withPendingRegions(List<String> regions) {
+        return createCopy(reason, regions.isEmpty() ? null : regions);
+    }
+
     private Exemption withoutReason() {
+        return createCopy(/* newReason= */ null, pendingRegions);
+    }
+
+    private Exemption createCopy(@Nullable String newReason, @Nullable List<String> newPendingRegions) {
         return new Exemption(
                 exemptionId,
                 kind,
-                /* reason= */ null,
+                newReason,
                 until,
                 eventId,
                 deviceCount,
@@ -51,7 +59,7 @@ public record Exemption(
                 principal,
                 site,
                 createdAt,
-                pendingRegions,
+                newPendingRegions,
                 coversNoDevice);
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.core.region.proto.OwnershipList;
 import io.gridshed.core.region.proto.OwnershipPeriod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -89,6 +90,19 @@ public record OwnershipPeriods(OwnershipList list) {
                 .map(OwnershipPeriod::getRegion)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the region of each period that lasts beyond {@code timeMillis}. */
+    public List<String> listRegionsAfter(long timeMillis) {
+        List<String> regions = new ArrayList<>();
+        long endMillis = getEndMillis();
+        for (OwnershipPeriod period : list.getPeriodsList().reversed()) {
+            if (endMillis > timeMillis) {
+                regions.add(period.getRegion());
+            }
+            endMillis = period.getStartMillis();
+        }
+        return regions;
     }
 
     /** Returns the period that follows the last one of {@code region}. */

@@ -1,10 +1,10 @@
 package io.gridshed.region.control;
 
-import com.google.common.collect.Maps;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
@@ -18,15 +18,14 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.region.proto.GroupRecipients;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
-import io.gridshed.server.registry.EquipmentQuery;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -48,24 +47,21 @@ public record EquipmentReleases(
                 .orElse("");
     }
 
-    /** Returns whether this region owes a release to a device of the restriction. Blocks as {@link #filterUnreleased} does. */
-    boolean hasUnreleased(String restrictionId) {
-        return state.findRestriction(restrictionId)
-                .filter(restriction -> !filterUnreleased(findRestrictedDevices(restriction), restriction.getEventId())
-                        .isEmpty())
-                .isPresent();
-    }
-
-    /** Returns, by region, the requests that ask the other regions with a member of a group that may reach a device of the restriction. */
-    Map<String, Iterable<UnreleasedEquipmentRequest>> createPeerRequests(String restrictionId) {
-        Optional<Restriction> restriction = state.findRestriction(restrictionId);
-        if (restriction.isEmpty()) {
-            return Map.of();
-        }
+    /** Returns, by region, those of {@code devices} that another region has recently owned, or may reach through a member of their group. */
+    Map<String, RoaringBitmap> groupByPeer(RoaringBitmap devices) {
         DeviceRegistry registry = state.getRegistry();
-        VendorGroups groups = registry.getVendorGroups();
         Map<String, RoaringBitmap> devicesByRegion = new TreeMap<>();
-        groups.groupRecipients(findRestrictedDevices(restriction.get()))
+        long minEndMillis = getExpiredMillis() - ControlTiming.MAX_LEASE.toMillis();
+        // Only a former region knows whether a device was equipment there.
+        for (int deviceIndex : devices) {
+            registry.getOwnershipPeriods(deviceIndex).listRegionsAfter(minEndMillis).stream()
+                    .filter(region -> !region.equals(OwnershipPeriods.LOCAL_REGION))
+                    .forEach(region -> devicesByRegion
+                            .computeIfAbsent(region, _ -> new RoaringBitmap())
+                            .add(deviceIndex));
+        }
+        VendorGroups groups = registry.getVendorGroups();
+        groups.groupRecipients(devices)
                 .forEach((group, recipients) -> groups.findMembers(group).stream()
                         .mapToObj(registry::getDestinationRegion)
                         .filter(region -> !region.isEmpty())
@@ -73,9 +69,7 @@ public record EquipmentReleases(
                         .forEach(region -> devicesByRegion
                                 .computeIfAbsent(region, _ -> new RoaringBitmap())
                                 .or(recipients)));
-        var query = new EquipmentQuery(
-                groups, registry::getDeviceId, restriction.get().getEventId());
-        return Maps.transformValues(devicesByRegion, query::createRequests);
+        return devicesByRegion;
     }
 
     /** Answers another site. Blocks as {@link #filterUnreleased} does. */
@@ -222,18 +216,27 @@ public record EquipmentReleases(
                 && (eventId.isEmpty() || eventId.equals(desired.eventId()));
     }
 
-    /** Includes the devices that left this region before or after the restriction, since they may still hold its lease. */
-    private RoaringBitmap findRestrictedDevices(Restriction restriction) {
+    /** Returns the devices by restriction, with those that left this region before or after it, since they may still hold its lease. */
+    Map<String, RoaringBitmap> findRestrictedDevices(List<Restriction> restrictions) {
+        RoaringBitmap departedDevices = Bitmaps.filterBitmap(
+                state.findUnconfirmedDevices(),
+                deviceIndex -> !state.getRegistry().isOwned(deviceIndex));
+        return restrictions.stream()
+                .collect(Collectors.toMap(
+                        Restriction::getRestrictionId,
+                        restriction -> findRestrictedDevices(restriction, departedDevices)));
+    }
+
+    private RoaringBitmap findRestrictedDevices(Restriction restriction, RoaringBitmap departedDevices) {
         DeviceRegistry registry = state.getRegistry();
         Set<String> homeIds = Set.copyOf(restriction.getHomeIdsList());
         RoaringBitmap devices = Bitmaps.filterBitmap(
-                state.findUnconfirmedDevices(),
-                deviceIndex -> !registry.isOwned(deviceIndex)
-                        && (homeIds.contains(registry.getHomeId(deviceIndex))
-                                || registry.findTransferRecord(deviceIndex).stream()
-                                        .flatMap(record -> record.getRestrictionsList().stream())
-                                        .anyMatch(carried ->
-                                                carried.getRestrictionId().equals(restriction.getRestrictionId()))));
+                departedDevices,
+                deviceIndex -> homeIds.contains(registry.getHomeId(deviceIndex))
+                        || registry.findTransferRecord(deviceIndex).stream()
+                                .flatMap(record -> record.getRestrictionsList().stream())
+                                .anyMatch(
+                                        carried -> carried.getRestrictionId().equals(restriction.getRestrictionId())));
         state.findRestrictedDevices(restriction.getRestrictionId()).ifPresent(devices::or);
         devices.or(findDevices(restriction.getUnownedDeviceIdsList()));
         return devices;

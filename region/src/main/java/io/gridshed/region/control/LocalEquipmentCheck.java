@@ -1,41 +1,65 @@
 package io.gridshed.region.control;
 
-import com.google.common.collect.Streams;
+import com.google.common.collect.SetMultimap;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.server.region.proto.RegionConnectorServiceGrpc;
+import io.gridshed.server.region.proto.UnreleasedEquipment;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import io.gridshed.server.registry.EquipmentQuery;
+import io.gridshed.server.registry.UnreleasedRegions;
 import io.gridshed.server.rpc.SiteCaller;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Finds the regions that owe a release to the equipment of an exemption that was made at this region's API. */
+/** Finds the regions that owe a release to the equipment of exemptions, for this region's own API. */
 record LocalEquipmentCheck(String region, EquipmentReleases releases, Function<String, SiteCaller> sites) {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
 
-    /** Includes each region that does not answer, and whose command of a vendor's group may reach the equipment. Blocks. */
+    /** Includes each region that does not answer, and whose command may reach the equipment. Blocks. */
     List<String> listUnreleasedRegions(String restrictionId) {
-        List<String> regions = new ArrayList<>();
-        if (releases.hasUnreleased(restrictionId)) {
-            regions.add(region);
-        }
-        releases.createPeerRequests(restrictionId).forEach((peer, requests) -> {
-            if (!Streams.stream(requests).allMatch(request -> isReleased(peer, request))) {
-                regions.add(peer);
-            }
-        });
-        return regions;
+        return List.copyOf(findUnreleasedRegions(List.of(restrictionId)).values());
     }
 
-    private boolean isReleased(String peer, UnreleasedEquipmentRequest request) {
+    /** Returns the result of {@link #listUnreleasedRegions} for each of {@code restrictionIds}. */
+    SetMultimap<String, String> findUnreleasedRegions(List<String> restrictionIds) {
+        return UnreleasedRegions.findByRestriction(
+                restrictionIds.stream()
+                        .flatMap(restrictionId -> releases.state().findRestriction(restrictionId).stream())
+                        .toList(),
+                releases::findRestrictedDevices,
+                this::findUnreleased);
+    }
+
+    private Map<String, RoaringBitmap> findUnreleased(RoaringBitmap devices, String eventId) {
+        Map<String, RoaringBitmap> unreleased = new TreeMap<>();
+        unreleased.put(region, releases.filterUnreleased(devices, eventId));
+        releases.groupByPeer(devices)
+                .forEach((peer, asked) -> unreleased.put(peer, fetchUnreleased(peer, asked, eventId)));
+        return unreleased;
+    }
+
+    /** Returns all of {@code devices} if {@code peer} does not answer. */
+    private RoaringBitmap fetchUnreleased(String peer, RoaringBitmap devices, String eventId) {
+        DeviceRegistry registry = releases.state().getRegistry();
+        return new EquipmentQuery(registry.getVendorGroups(), registry::getDeviceId, eventId)
+                .fetchUnreleased(devices, request -> callPeer(peer, request), releases::findDevices);
+    }
+
+    private Optional<UnreleasedEquipment> callPeer(String peer, UnreleasedEquipmentRequest request) {
         return sites.apply(peer)
                 .callSiteAsync(
                         CALL_TIMEOUT,
                         HEDGE_DELAY,
                         channel -> RegionConnectorServiceGrpc.newBlockingStub(channel)
                                 .findUnreleasedEquipment(request))
-                .handle((answer, failure) -> failure == null && answer.getDeviceIdsCount() == 0)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
                 .join();
     }
 }

@@ -206,7 +206,7 @@ public final class LocalOperations {
     }
 
     RegistryReader createRegistryReader() {
-        return new LocalRegistryReader(region, control, statusReader);
+        return new LocalRegistryReader(region, control, statusReader, equipment);
     }
 
     /** The cursor counts the events that are older than the last one that was read. */

@@ -2,6 +2,8 @@ package io.gridshed.region.control;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemType;
@@ -33,8 +35,10 @@ final class LocalRegistryReader implements RegistryReader {
     private final RegionStateMachine state;
     private final DeviceRegistry registry;
     private final StatusReader statusReader;
+    private final LocalEquipmentCheck equipment;
 
-    LocalRegistryReader(String region, ControlLog control, StatusReader statusReader) {
+    LocalRegistryReader(String region, ControlLog control, StatusReader statusReader, LocalEquipmentCheck equipment) {
+        this.equipment = equipment;
         this.region = region;
         this.control = control;
         this.statusReader = statusReader;
@@ -88,7 +92,7 @@ final class LocalRegistryReader implements RegistryReader {
     public Page<Exemption> listExemptions(PageRequest page, Predicate<Restriction> filter) {
         control.startReadBarrier().join();
         String afterId = Strings.nullToEmpty(page.cursor());
-        return Page.collectPage(
+        Page<Exemption> listed = Page.collectPage(
                 ScanThrottle.filterStream(
                                 state.streamRestrictions()
                                         .dropWhile(restriction ->
@@ -99,6 +103,14 @@ final class LocalRegistryReader implements RegistryReader {
                 page.limit(),
                 Exemption::exemptionId,
                 Function.identity());
+        SetMultimap<String, String> regionsById =
+                equipment.findUnreleasedRegions(Lists.transform(listed.items(), Exemption::exemptionId));
+        return new Page<>(
+                listed.items().stream()
+                        .map(exemption ->
+                                exemption.withPendingRegions(List.copyOf(regionsById.get(exemption.exemptionId()))))
+                        .toList(),
+                listed.nextCursor());
     }
 
     /**

@@ -10,6 +10,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RedirectDevices;
@@ -18,6 +19,7 @@ import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.server.region.proto.GroupRecipients;
 import io.gridshed.server.region.proto.UnreleasedEquipment;
@@ -48,7 +50,7 @@ class EquipmentReleasesTest {
             applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
         }
 
-        assertThat(createReleases(elapsedMinutes).hasUnreleased("r1")).isEqualTo(expectedCount > 0);
+        assertThat(hasUnreleased(elapsedMinutes)).isEqualTo(expectedCount > 0);
     }
 
     @ParameterizedTest
@@ -87,7 +89,7 @@ class EquipmentReleasesTest {
             addExemption(Restriction.newBuilder().addUnownedDeviceIds("charger"));
         }
 
-        assertThat(createReleases(elapsedMinutes).hasUnreleased("r1")).isEqualTo(isExpected);
+        assertThat(hasUnreleased(elapsedMinutes)).isEqualTo(isExpected);
     }
 
     @ParameterizedTest
@@ -242,6 +244,29 @@ class EquipmentReleasesTest {
                 .isEqualTo(isPending ? List.of("south") : List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"EQUIPMENT, 1, true", "EQUIPMENT, 20, false", "DEVICE, 1, true"})
+    void asksARecentFormerRegionForALocalExemption(ExpiryEnforcer enforcer, int elapsedMinutes, boolean isAsked) {
+        enrollCharger(/* isRebuild= */ false);
+        var record = TransferRecord.newBuilder().setSourceRegion("south");
+        record.getDeviceBuilder().setDeviceId("moved").setRatedWatts(7000).setExpiryEnforcer(enforcer.ordinal());
+        record.getOwnershipBuilder().addPeriodsBuilder().setRegion("south");
+        record.getOwnershipBuilder().addPeriodsBuilder().setStartMillis(START_MILLIS);
+        applyChange(RegistryChange.newBuilder()
+                .setAdoptDevices(AdoptDevices.newBuilder().setEpoch(3).addRecords(record)));
+        addExemption(Restriction.newBuilder().addDeviceIds("moved"));
+
+        SiteCaller south = Reflection.newProxy(
+                SiteCaller.class,
+                (_, _, _) -> CompletableFuture.completedFuture(
+                        UnreleasedEquipment.newBuilder().addDeviceIds("moved").build()));
+
+        assertThat(new LocalEquipmentCheck("north", createReleases(elapsedMinutes), _ -> south)
+                        .listUnreleasedRegions("r1")
+                        .contains("south"))
+                .isEqualTo(isAsked);
+    }
+
     private void addForeignMember() {
         var redirect = RedirectDevices.newBuilder().addDestinationRegions("south");
         redirect.addDevicesBuilder()
@@ -306,6 +331,14 @@ class EquipmentReleasesTest {
         applyChange(RegistryChange.newBuilder()
                 .setAddRestriction(
                         subjects.setRestrictionId("r1").setKind(RestrictionKind.RESTRICTION_KIND_EXEMPTION)));
+    }
+
+    private boolean hasUnreleased(int elapsedMinutes) {
+        return new LocalEquipmentCheck("north", createReleases(elapsedMinutes), _ -> {
+                    throw new AssertionError("No other region has had the device");
+                })
+                .listUnreleasedRegions("r1")
+                .contains("north");
     }
 
     private boolean isUnreleased(String deviceId, int elapsedMinutes) {

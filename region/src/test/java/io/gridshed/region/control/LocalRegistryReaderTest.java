@@ -15,6 +15,7 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.registry.RegistryReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,8 +30,9 @@ class LocalRegistryReaderTest {
             PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     private final ControlLog control =
             new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
-    private final LocalRegistryReader reader =
-            new LocalRegistryReader("north", control, new StatusReader("north-1", control, observations));
+    private final RegistryReader reader = new LocalOperations(
+                    "north", control, new StatusReader("north-1", control, observations))
+            .createRegistryReader();
 
     @BeforeEach
     void addRestrictions() {

@@ -4,8 +4,11 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.gridshed.core.device.VendorGroups;
 import io.gridshed.server.region.proto.GroupRecipients;
+import io.gridshed.server.region.proto.UnreleasedEquipment;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -17,9 +20,24 @@ import org.roaringbitmap.RoaringBitmap;
 public record EquipmentQuery(VendorGroups groups, IntFunction<String> deviceIds, String eventId) {
     private static final int MAX_REQUEST_DEVICE_COUNT = 10_000;
 
-    /** Returns the lazily built requests that cover {@code devices}. */
-    public Iterable<UnreleasedEquipmentRequest> createRequests(RoaringBitmap devices) {
-        return Iterables.transform(Iterables.partition(devices, MAX_REQUEST_DEVICE_COUNT), this::createRequest);
+    /**
+     * Returns those of {@code devices} that the region names, or all of them if it does not answer.
+     *
+     * @param callRegion returns nothing if the region does not answer
+     */
+    public RoaringBitmap fetchUnreleased(
+            RoaringBitmap devices,
+            Function<UnreleasedEquipmentRequest, Optional<UnreleasedEquipment>> callRegion,
+            Function<List<String>, RoaringBitmap> findDevices) {
+        var unreleased = new RoaringBitmap();
+        for (List<Integer> part : Iterables.partition(devices, MAX_REQUEST_DEVICE_COUNT)) {
+            Optional<UnreleasedEquipment> answer = callRegion.apply(createRequest(part));
+            if (answer.isEmpty()) {
+                return devices;
+            }
+            unreleased.or(findDevices.apply(answer.get().getDeviceIdsList()));
+        }
+        return unreleased;
     }
 
     private UnreleasedEquipmentRequest createRequest(List<Integer> devices) {
