@@ -19,6 +19,8 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
+# The stubs of yaml are optional.
+# mypy: no-warn-unused-ignores
 import yaml  # type: ignore[import]
 
 from history import Json

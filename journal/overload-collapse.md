@@ -133,5 +133,4 @@ We infer that the shards, whose nice value is above the simulator's, got too lit
 | Every node loses power at the cancel; from its return | 1.2M | 4.3; 5.0 | 28; 38 |
 
 It had **2 violations of P4**, in 29M cases. Both devices had been offline at the first cancel, and returned during the event of 3.4M. Their requests left within 2 and 5 s, and they applied their releases only after 67 and 61 s.
-Their simulator lagged by under 0.2 s in each of their rows, so both are the product's. Left to try: while pushes wait, a request that may end a curtailment has a weight of only 1 against their 32 or 64,
-and during a large event every unconfirmed device's request shares its queue. We did not check whether that queue or the kernel dropped these.
+Their simulator lagged by under 0.2 s in each of their rows, so both are the product's. The capacity model showed [a cause](bugs/overdue-release-waits-behind-pushes.md).
