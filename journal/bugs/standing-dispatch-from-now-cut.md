@@ -9,6 +9,6 @@
 **Fix.** It moves whenever the stored revision is at 0 with no shed left, as of the time at which the new one was written. A revision that repeats the past sheds, and at most appends later ones, keeps it.
 
 **Cost.** An amendment to 0 and back to a shed from "now" runs for its whole duration again. In 44df8a5a it ended at the first revision's end.
-Shortening a shed from "now" just after it has ended sheds again, as a test of this fix showed.
+Shortening a shed from "now" just after it had ended [shed again](late-shortening-sheds-again.md), as a test of this fix showed.
 
 **Test.** `StandingDispatchTest.shedsEachDispatchInEveryRegion`; `keepsTheTimeOfNowInARevisionThatRepeatsThePastSheds` covers the exception.

@@ -43,6 +43,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Makes an event follow the revisions of an OpenADR event, and creates another for a shed after its end. Each change commits one entry, which applies only if {@code base} is
@@ -55,6 +56,10 @@ record EventDispatcher(
 
     /** The next event of a schedule waits for a cut-off region, which it would leave out, until this long before its start. */
     private static final long MIN_LEAD_MILLIS = Duration.ofMinutes(10).toMillis();
+
+    /** Up to this long after a shed from "now" has ended, a shorter one with its values is a late amendment, and no new dispatch. */
+    private static final long MAX_SHORTENING_DELAY_MILLIS =
+            Duration.ofMinutes(5).toMillis();
 
     /**
      * Makes {@code event} the next revision of {@code base}.
@@ -249,9 +254,10 @@ record EventDispatcher(
                 && !storedPlanner.shedsAfter(anchorMillis, writtenMillis)) {
             // A revision that repeats the past sheds, and at most appends remaining ones, edits that dispatch.
             List<EventStep> sheds = listShedSteps(steps);
-            return !sheds.equals(storedSheds)
-                    && !(Collections.indexOfSubList(sheds, storedSheds) == 0
-                            && planner.shedsAfter(anchorMillis, writtenMillis));
+            boolean isRepeated = Collections.indexOfSubList(sheds, storedSheds) == 0
+                    || isLateShortening(sheds, storedSheds, writtenMillis);
+            return !isRepeated
+                    || (sheds.size() > storedSheds.size() && !planner.shedsAfter(anchorMillis, writtenMillis));
         }
         checkInput(
                 planner.shedsAfter(anchorMillis, nowMillis)
@@ -262,6 +268,19 @@ record EventDispatcher(
                 "Every interval that sheds has already ended, since the start 0001-01-01 stands for %s; send an absolute start"
                         .formatted(Instant.ofEpochMilli(anchorMillis)));
         return false;
+    }
+
+    /** Returns whether {@code sheds} begin with the values of {@code storedSheds}, none later, and those ended just before {@code writtenMillis}. */
+    private static boolean isLateShortening(List<EventStep> sheds, List<EventStep> storedSheds, long writtenMillis) {
+        return writtenMillis - storedSheds.getLast().getEndMillis() <= MAX_SHORTENING_DELAY_MILLIS
+                && IntStream.range(0, Math.min(sheds.size(), storedSheds.size()))
+                        .allMatch(index -> {
+                            EventStep shed = sheds.get(index);
+                            EventStep stored = storedSheds.get(index);
+                            return shed.getWatts() == stored.getWatts()
+                                    && shed.getStartMillis() <= stored.getStartMillis()
+                                    && shed.getEndMillis() <= stored.getEndMillis();
+                        });
     }
 
     private static List<EventStep> listShedSteps(List<EventStep> steps) {

@@ -28,7 +28,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -134,6 +136,55 @@ class StandingDispatchTest {
         publishDocument(createStandingDocument(NOW, 500, 0, 600, 0));
         advanceClock(5);
         awaitShed(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheTimeOfNowInARevisionThatShortensAShedJustAfterItsEnd(boolean isPolledEvent) throws IOException {
+        startCenter(isPolledEvent);
+        publishDocument(createStandingDocument(NOW, 500, 0));
+        awaitShed(500);
+        advanceClock(11);
+
+        publishDocument(createShortenedDocument(500, 0));
+        awaitDeliveries();
+        awaitShed(0);
+        advanceClock(60);
+        publishDocument(createShortenedDocument(500, 0).put("eventName", "renamed"));
+        awaitDeliveries();
+        awaitShed(0);
+    }
+
+    @Test
+    void runsOnlyTheShedThatAShorteningRevisionAppends() throws IOException {
+        startCenter(/* isPolledEvent= */ false);
+        publishDocument(createStandingDocument(NOW, 500, 0));
+        advanceClock(11);
+
+        publishDocument(createShortenedDocument(500, 0, 600, 0));
+        awaitDeliveries();
+        awaitShed(0);
+        advanceClock(7);
+        awaitShed(600);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 500", "11, 400", "11, 600"})
+    void dispatchesAShorterShedThatIsLaterOrHasAnotherValue(int elapsedMinutes, int kilowatts) throws IOException {
+        startCenter(/* isPolledEvent= */ false);
+        publishDocument(createStandingDocument(NOW, 500, 0));
+        advanceClock(elapsedMinutes);
+
+        publishDocument(createShortenedDocument(kilowatts, 0));
+
+        awaitShed(kilowatts);
+    }
+
+    /** Returns a standing document from "now" whose first interval has 8 minutes. */
+    private ObjectNode createShortenedDocument(double... kilowatts) {
+        ObjectNode document = createStandingDocument(NOW, kilowatts);
+        document.withObject("/intervals/0/intervalPeriod").put("duration", "PT8M");
+        return document;
     }
 
     private void startCenter(boolean isPolledEvent) throws IOException {
