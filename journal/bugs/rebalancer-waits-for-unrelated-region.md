@@ -8,6 +8,6 @@
 
 **Fix.** A decrease counts only while an increase is deferred. The rebalancer reviews such events too, and each delivery grants the deferred increases, less what the unconfirmed regions may still hold. That amount comes from the replaced values that the event already stores.
 
-**Cost.** One more revision for each partial grant. A region's refusal of its decrease still discards all that is deferred at that time.
+**Cost.** One more revision for each partial grant. A region's refusal of its decrease [discarded all](refused-decrease-discards-increases.md) that was deferred at that time.
 
 **Tests.** `ApprovalThresholdPropertyTest.rebalancesWithoutWaitingForADecreaseThatNoIncreaseDependsOn` and `rebalancesBetweenOtherRegionsWhileADecreaseIsUnconfirmed`. The property test now also moves shares while an increase is deferred, and 600 seeds pass.

@@ -1,8 +1,10 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.AmendedValues;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -54,8 +56,12 @@ public final class DeferredIncreases {
         return hasUnconfirmedDecrease(deferred.build()) ? deferred.build() : revised;
     }
 
-    /** Returns {@code event} with a revision that grants the deferred increases, as far as the decreases are applied. */
-    static EventRecord grantIncreases(EventRecord event) {
+    /**
+     * Returns {@code event} with a revision that grants the deferred increases, as far as the decreases are applied.
+     *
+     * @param replacedValues those that {@code event} had before the last delivery, which may have removed them
+     */
+    static EventRecord grantIncreases(EventRecord event, List<AmendedValues> replacedValues) {
         if (event.getIsCancelled() || !hasDeferredIncrease(event)) {
             return event;
         }
@@ -63,7 +69,9 @@ public final class DeferredIncreases {
             boolean isRefused = event.getSharesMap().values().stream()
                     .filter(DeferredIncreases::isDecreaseUnconfirmed)
                     .allMatch(EventTable::isClosed);
-            return isRefused ? discardIncreases(event) : grantPartialIncreases(event);
+            return isRefused
+                    ? discardIncreases(grantPartialIncreases(event, computeUnrefusedWatts(event, replacedValues)))
+                    : grantPartialIncreases(event, computeConfirmedWatts(event));
         }
         EventRecord.Builder granted = event.toBuilder().setRevision(event.getRevision() + 1);
         event.getSharesMap().forEach((region, share) -> {
@@ -75,19 +83,56 @@ public final class DeferredIncreases {
         return granted.build();
     }
 
-    /** Grants the part of the deferred increases that no region with an unconfirmed decrease can hold, in proportion. */
-    private static EventRecord grantPartialIncreases(EventRecord event) {
-        Map<String, Share> waiting = Maps.filterValues(
-                event.getSharesMap(),
-                share -> !EventTable.isClosed(share) && getGrantedWatts(event, share) < share.getWatts());
-        long deferredWatts = waiting.values().stream()
-                .mapToLong(share -> share.getWatts() - getGrantedWatts(event, share))
-                .sum();
-        double availableWatts = deferredWatts
+    /** Returns the part of the deferred increases that no region with an unconfirmed decrease can hold. */
+    private static double computeConfirmedWatts(EventRecord event) {
+        return sumDeferredWatts(event)
                 - event.getSharesMap().entrySet().stream()
                         .filter(entry -> isDecreaseUnconfirmed(entry.getValue()))
                         .mapToDouble(entry -> computeUnconfirmedWatts(event, entry.getKey(), entry.getValue()))
                         .sum();
+    }
+
+    /**
+     * Returns the part of the deferred increases that the open shares have given each other. With it, they have together at most
+     * the fraction of the target that they had before each refused revision.
+     */
+    private static double computeUnrefusedWatts(EventRecord event, List<AmendedValues> replacedValues) {
+        int appliedRevision = event.getSharesMap().values().stream()
+                .filter(DeferredIncreases::isDecreaseUnconfirmed)
+                .mapToInt(Share::getAppliedRevision)
+                .min()
+                .orElseThrow();
+        Map<String, Share> openShares = Maps.filterValues(event.getSharesMap(), share -> !EventTable.isClosed(share));
+        double openFraction = replacedValues.stream()
+                .filter(values -> values.getAmendRevision() > appliedRevision)
+                .mapToDouble(values -> openShares.keySet().stream()
+                        .mapToDouble(region -> getReplacedFraction(values, region))
+                        .sum())
+                .min()
+                .orElse(0);
+        long grantedWatts = openShares.values().stream()
+                .mapToLong(share -> getGrantedWatts(event, share))
+                .sum();
+        return Math.min((double) sumDeferredWatts(event), openFraction * event.getTargetWatts() - grantedWatts);
+    }
+
+    private static double getReplacedFraction(AmendedValues values, String region) {
+        return (double) values.getShareWattsOrDefault(region, 0) / Math.max(1, values.getTargetWatts());
+    }
+
+    private static long sumDeferredWatts(EventRecord event) {
+        return event.getSharesMap().values().stream()
+                .filter(share -> !EventTable.isClosed(share))
+                .mapToLong(share -> share.getWatts() - getGrantedWatts(event, share))
+                .sum();
+    }
+
+    /** Grants {@code availableWatts} of the deferred increases, in proportion. */
+    private static EventRecord grantPartialIncreases(EventRecord event, double availableWatts) {
+        Map<String, Share> waiting = Maps.filterValues(
+                event.getSharesMap(),
+                share -> !EventTable.isClosed(share) && getGrantedWatts(event, share) < share.getWatts());
+        long deferredWatts = sumDeferredWatts(event);
         if (availableWatts <= TOLERANCE_WATTS * event.getSharesCount()) {
             return event;
         }
@@ -109,8 +154,7 @@ public final class DeferredIncreases {
     private static double computeUnconfirmedWatts(EventRecord event, String region, Share share) {
         double heldFraction = event.getAmendedValuesList().stream()
                 .filter(values -> !EventTable.isClosed(share) && values.getAmendRevision() > share.getAppliedRevision())
-                .mapToDouble(values ->
-                        (double) values.getShareWattsOrDefault(region, 0) / Math.max(1, values.getTargetWatts()))
+                .mapToDouble(values -> getReplacedFraction(values, region))
                 .max()
                 .orElse(1);
         return Math.max(0, heldFraction * event.getTargetWatts() - getGrantedWatts(event, share));

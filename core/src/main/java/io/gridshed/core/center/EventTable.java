@@ -449,7 +449,9 @@ public final class EventTable {
                         .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
                         .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
                         .build());
-        putEvent(DeferredIncreases.grantIncreases(RefusedAmends.revertRefusedAmends(getEvent(delivery.getEventId()))));
+        EventRecord delivered = getEvent(delivery.getEventId());
+        putEvent(DeferredIncreases.grantIncreases(
+                RefusedAmends.revertRefusedAmends(delivered), delivered.getAmendedValuesList()));
     }
 
     /** @param hardEndMillis the end of the ramp. A later cancel can only bring it forward. */

@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -154,6 +155,28 @@ class ApprovalThresholdPropertyTest {
         EventRecord event = center.state.getEvents().findEvent("E0").orElseThrow();
         assertThat(event.getSharesOrThrow("north").getWatts()).isEqualTo(10 * DEVICE_WATTS);
         assertThat(DeferredIncreases.hasDeferredIncrease(event)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"south", "west"})
+    void grantsTheIncreaseOfAConfirmedDecreaseIfAnotherIsRefused(String firstRegion) {
+        createEventAtTheThreshold();
+        moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "west", "north");
+        moveShare(center.state.getEvents().findEvent("E0").orElseThrow(), "south", "north");
+        center.applyLocalAction(
+                "west",
+                LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E0")));
+
+        center.deliverEvents(firstRegion);
+        center.restoreFromSnapshot();
+        center.deliverEvents("south", "west");
+        center.deliverEvents("north");
+
+        assertThat(getCellTargetWatts("south")).isEqualTo(5 * DEVICE_WATTS);
+        assertThat(getCellTargetWatts("north")).isEqualTo(15 * DEVICE_WATTS);
+        assertThat(DeferredIncreases.hasDeferredIncrease(
+                        center.state.getEvents().findEvent("E0").orElseThrow()))
+                .isFalse();
     }
 
     @Test
