@@ -13,6 +13,7 @@ Each came from state that recorded the path of amends: a phase, a share in watts
 4. Only a gap in the schedule begins a new occurrence for program limits. A duration limit counts from the first period that is no pre-cooling.
 
 `AmendedEventPropertyTest` compares a center and three cells with `ScheduleModel` under random amends, local cancels, partitions and restarts.
+A second variant also imports feeder limits and divides them anew, and [checks the real planner's excesses](bugs/released-devices-have-no-feeder-excess.md#the-property-test) against them.
 
 `black-box/random_amends.py` does so with 12 server processes and 336 devices, under kills and partitions, with a gap of 16 minutes in a region that is cut off for 19.
 Its first run had two violations in about 12,600 cases, both of the model: it wanted a shortfall from an event that every region had cancelled, and that the status showed as cancelled.

@@ -60,11 +60,11 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
                 totalRatedWatts[registry.getDeviceType(deviceIndex).ordinal()] +=
                         getWeight.applyAsDouble(deviceIndex) * registry.getRatedWatts(deviceIndex));
         double[] usedRatedWatts = DeviceType.ALL.stream()
-                .mapToDouble(model::getCurtailedRatedWatts)
+                .mapToDouble(model::getReturningRatedWatts)
                 .toArray();
         double[] typeFractions =
                 DeviceType.ALL.stream().mapToDouble(model::getDeferredFraction).toArray();
-        var others = OverlappingReturns.findReturns(state, settings, eventId, spec);
+        var others = new OverlappingReturns(state, settings, eventId, spec, model);
         List<FeederShare> shares = new ArrayList<>();
         limits.forEach((feeder, limitWatts) -> {
             RoaringBitmap all = state.findDevicesInScope(
@@ -84,14 +84,13 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
                 variance += probability * ratedWatts * ratedWatts;
             }
             if (fraction > 0) {
-                double ownFraction = usedCount / (usedCount + others.estimateDeviceCount(all));
+                double regionWatts =
+                        ReturnLimitShares.getFeederFraction(spec.getFeederFractions(), feeder) * limitWatts;
                 shares.add(new FeederShare(
                         feeder,
                         members,
                         fraction,
-                        ownFraction
-                                * ReturnLimitShares.getFeederFraction(spec.getFeederFractions(), feeder)
-                                * limitWatts,
+                        others.divideLimit(regionWatts, all, usedCount),
                         NOISE_RATIO * Math.sqrt(variance)));
             }
         });

@@ -117,12 +117,20 @@ public final class ReboundMeter {
     }
 
     static long getEndMillis(RegionEvent event, DispatchSettings settings) {
-        long returnMillis =
-                event.assignedDevices().isEmpty() ? event.changes().getLast().timeMillis() : event.getHardEndMillis();
-        long beginMillis = event.controllerState().getTracesList().stream()
+        long returnMillis = getReturnMillis(event);
+        return returnMillis + ApplianceTimes.getReboundMillis(returnMillis - getBeginMillis(event), settings);
+    }
+
+    /** Returns by when the devices that {@code event} has selected have all returned. */
+    static long getReturnMillis(RegionEvent event) {
+        return event.assignedDevices().isEmpty() ? event.changes().getLast().timeMillis() : event.getHardEndMillis();
+    }
+
+    /** Returns when the first device of {@code event} began. */
+    static long getBeginMillis(RegionEvent event) {
+        return event.controllerState().getTracesList().stream()
                 .mapToLong(ResponseTrace::getBeginMillis)
                 .min()
-                .orElse(returnMillis);
-        return returnMillis + ApplianceTimes.getReboundMillis(returnMillis - beginMillis, settings);
+                .orElseGet(() -> getReturnMillis(event));
     }
 }

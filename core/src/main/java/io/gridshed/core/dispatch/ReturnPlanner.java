@@ -5,6 +5,7 @@ import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RampBudget;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventSpec;
@@ -63,11 +64,11 @@ record ReturnPlanner(
                 spec,
                 () -> ExpectedSelection.fromSupply(
                         state.getRegistry(),
-                        assigned,
+                        last.isFullyReleased() ? getSelectedDevices() : assigned,
                         pools,
                         supply,
                         DeviceType.ALL.stream()
-                                .mapToDouble(last::getCurtailedRatedWatts)
+                                .mapToDouble(last::getReturningRatedWatts)
                                 .sum()),
                 last);
         long windowMillis = feeders.stream()
@@ -77,6 +78,10 @@ record ReturnPlanner(
                 .setPeakReboundWatts((long) curve.getPeakReboundWatts())
                 .setReboundExcessWatts((long) Math.max(0, curve.getPeakReboundWatts() - limitWatts))
                 .addAllFeederExcesses(FeederShare.listExcesses(feeders, spec, peaks, curve.getPeakReboundWatts()));
+    }
+
+    private RoaringBitmap getSelectedDevices() {
+        return state.findEvent(eventId).map(RegionEvent::selectedDevices).orElse(assigned);
     }
 
     /** Covers the time until the last lease has expired. */

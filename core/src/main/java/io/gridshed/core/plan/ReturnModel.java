@@ -25,6 +25,7 @@ public final class ReturnModel {
     private static final int LOOKAHEAD_STEP_COUNT = 12;
     private static final int BISECTION_COUNT = 6;
     private static final long HALF_MINUTE_MILLIS = 30_000;
+    private static final double NEGLIGIBLE_PAYBACK_FRACTION = 0.001;
 
     private static final Schedule NO_RELEASES = new Schedule() {
         @Override
@@ -113,18 +114,73 @@ public final class ReturnModel {
         return decayWatts;
     }
 
-    public double getCurtailedRatedWatts(DeviceType type) {
-        return sumCohorts(type, TypeCohorts::getCurtailedRatedWatts);
+    /**
+     * Returns the highest rebound from this time on, per rated watt, of other devices of {@code type} that have all returned. It is
+     * infinite if this model lacks the type.
+     *
+     * @param beginMillis since when they were curtailed
+     * @param endMillis when the first returned
+     * @param returnMillis when the last returned, which is not after this time
+     * @param getRemainingFraction the share that was still curtailed at a time between those two
+     */
+    public double computeResidualRatio(
+            DeviceType type,
+            long beginMillis,
+            long endMillis,
+            long returnMillis,
+            LongToDoubleFunction getRemainingFraction) {
+        TypeState own = Iterables.find(types, state -> state.type() == type, null);
+        if (own == null) {
+            return Double.POSITIVE_INFINITY;
+        }
+        var other = new TypeState(type, new TypeCohorts(own.cohorts().response), own.forecast());
+        other.cohorts().curtailed.add(other.cohorts().createCohort(1, 0));
+        double stepMillis = (double) Math.max(1, endMillis - beginMillis) / REBOUND_STEP_COUNT;
+        for (int step = 0; step < REBOUND_STEP_COUNT; step++) {
+            long middleMillis = beginMillis + (long) ((step + 0.5) * stepMillis);
+            var _ = other.cohorts().advanceAll(createInterval(other, stepMillis / hourMillis, middleMillis));
+        }
+        var model = new ReturnModel(List.of(other), endMillis, hourMillis);
+        // A falling load gives recovering devices more headroom, so the rebound can rise again.
+        long[] boundariesMillis = LongStream.concat(
+                        Arrays.stream(model.createBoundaries(returnMillis, startMillis - returnMillis))
+                                .filter(timeMillis -> timeMillis < startMillis),
+                        LongStream.rangeClosed(0, LOOKAHEAD_STEP_COUNT)
+                                .map(step -> startMillis + (long) Math.ceil(step * STEP_HOURS * hourMillis)))
+                .toArray();
+        var schedule = new Schedule() {
+            @Override
+            public double getRemainingFraction(DeviceType scheduledType, long timeMillis) {
+                return timeMillis < returnMillis ? getRemainingFraction.applyAsDouble(timeMillis) : 0;
+            }
+
+            @Override
+            public boolean isOldestFirst(DeviceType scheduledType) {
+                return false;
+            }
+        };
+        double[] shedWatts = model.simulateSchedule(schedule, boundariesMillis).shedWatts();
+        return -Arrays.stream(shedWatts, shedWatts.length - LOOKAHEAD_STEP_COUNT, shedWatts.length)
+                .reduce(0, Math::min);
     }
 
-    /** Returns the share of {@code type} in the energy that the curtailed devices will draw again. */
+    /** Returns whether only released devices will rebound, as when all have reached a duration limit. */
+    public boolean isFullyReleased() {
+        return sumAllCohorts(TypeCohorts::getPaybackWattHours)
+                < NEGLIGIBLE_PAYBACK_FRACTION * sumAllCohorts(TypeCohorts::getUnpaidWattHours);
+    }
+
+    /** Returns the rated power of the curtailed devices of {@code type} or, if {@link #isFullyReleased}, of the released ones. */
+    public double getReturningRatedWatts(DeviceType type) {
+        return sumCohorts(
+                type, isFullyReleased() ? TypeCohorts::getReleasedRatedWatts : TypeCohorts::getCurtailedRatedWatts);
+    }
+
+    /** Returns the share of {@code type} in the energy that the devices of {@link #getReturningRatedWatts} will draw again. */
     public double getDeferredFraction(DeviceType type) {
-        return sumCohorts(type, TypeCohorts::getPaybackWattHours)
-                / Math.max(
-                        1,
-                        types.stream()
-                                .mapToDouble(state -> state.cohorts().getPaybackWattHours())
-                                .sum());
+        ToDoubleFunction<TypeCohorts> getWattHours =
+                isFullyReleased() ? TypeCohorts::getUnpaidWattHours : TypeCohorts::getPaybackWattHours;
+        return sumCohorts(type, getWattHours) / Math.max(Double.MIN_NORMAL, sumAllCohorts(getWattHours));
     }
 
     /** Returns the mean of {@code getValue} over the curtailed devices of {@code type}, by when they began. */
@@ -191,6 +247,10 @@ public final class ReturnModel {
                         .advanceAll(createInterval(type, MINUTE_HOURS, startMillis))
                         .getTotalWatts())
                 .sum();
+    }
+
+    private double sumAllCohorts(ToDoubleFunction<TypeCohorts> getValue) {
+        return types.stream().map(TypeState::cohorts).mapToDouble(getValue).sum();
     }
 
     private double sumCohorts(DeviceType type, ToDoubleFunction<TypeCohorts> getValue) {

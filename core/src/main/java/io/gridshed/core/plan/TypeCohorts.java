@@ -108,6 +108,23 @@ final class TypeCohorts {
                         .sum();
     }
 
+    /** Returns the energy that the released devices have yet to draw again. */
+    double getUnpaidWattHours() {
+        return response.gain()
+                * (response.paybackRatio() * releasingWattHours
+                        + released.stream()
+                                .mapToDouble(cohort -> cohort.ratedWatts()
+                                        * cohort.retainedRatio()
+                                        * (cohort.deferredHours() - cohort.repaidHours()))
+                                .sum());
+    }
+
+    /** Returns the rated power of the released devices that still rebound. */
+    double getReleasedRatedWatts() {
+        return releasingWatts
+                + released.stream().mapToDouble(Released::ratedWatts).sum();
+    }
+
     /** Returns a cohort that is not yet among {@link #curtailed}. Another event may have deferred {@code demandHours} of it. */
     Curtailed createCohort(double ratedWatts, double demandHours) {
         var cohort = new Curtailed();

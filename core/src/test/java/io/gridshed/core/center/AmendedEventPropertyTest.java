@@ -1,18 +1,26 @@
 package io.gridshed.core.center;
 
 import static io.gridshed.core.center.CenterFixture.REGIONS;
+import static io.gridshed.core.center.ModelledReturnLimits.FEEDERS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.core.region.proto.FeederFractions;
+import io.gridshed.core.region.proto.FeederLimits;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import java.util.ArrayList;
@@ -30,13 +38,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Sends random amends, local cancels, partitions and restarts to a center and three cells, and compares them with a
+ * Sends random amends, local cancels, partitions, restarts and feeder limits to a center and three cells, and compares them with a
  * {@link ScheduleModel} at every transition. {@link ModelledRegion} has the checks of one region.
  */
 class AmendedEventPropertyTest {
     private static final long MINUTE_MILLIS = 60_000;
     private static final long[] DURATIONS_MILLIS = {5000, 40_000, 240_000, 540_000, 1_200_000, 7_200_000};
     private static final int MAX_FAULT_OR_AMEND_COUNT = 40;
+
+    /** Feeder limits are multiples of it, so that a region's part is a whole number of watts. */
+    private static final int FRACTION_DENOMINATOR = 8;
 
     private final CenterFixture center = new CenterFixture();
     private final Random random = new Random();
@@ -48,6 +59,11 @@ class AmendedEventPropertyTest {
 
     /** The fraction of the target that each closed share had when it was last amended. */
     private final Map<String, Double> lostFractions = new HashMap<>();
+
+    private final Map<String, Long> feederLimitWatts = new TreeMap<>();
+
+    /** By region and feeder. */
+    private final Table<String, String, Double> feederFractions = TreeBasedTable.create();
 
     private ScheduleModel model = new ScheduleModel(new TreeMap<>(), 0, 0, 0);
 
@@ -61,6 +77,16 @@ class AmendedEventPropertyTest {
     @ParameterizedTest
     @MethodSource("streamSeeds")
     void followsTheAcknowledgedSchedule(long seed) {
+        runSeed(seed, () -> {});
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void followsTheScheduleAndShowsExcessesWhileFeederLimitsChange(long seed) {
+        runSeed(seed, this::changeAndCheckFeederLimits);
+    }
+
+    private void runSeed(long seed, Runnable backgroundTask) {
         random.setSeed(seed * 0x9E3779B97F4A7C15L);
         REGIONS.forEach(region -> regions.put(region, new ModelledRegion(center, region, random)));
         createEvent();
@@ -72,6 +98,7 @@ class AmendedEventPropertyTest {
                 runAction();
                 deliverAndCheck();
             }
+            backgroundTask.run();
             center.nowMillis = regions.values().stream()
                     .mapToLong(ModelledRegion::findNextTransition)
                     .reduce(center.nowMillis + 1000L * random.nextInt(1, 170), Math::min);
@@ -79,8 +106,73 @@ class AmendedEventPropertyTest {
         decisions.forEach((request, decision) -> {
             assertThat(center.submitRequest(request.toBuilder())).isEqualTo(decision);
             assertThat(center.getProgress(decision).effectiveRegions())
-                    .allMatch(region -> decision.getEvents(0).containsShares(region));
+                    .allMatch(region -> request.hasPutFeederLimits()
+                            || decision.getEvents(0).containsShares(region));
         });
+    }
+
+    private void changeAndCheckFeederLimits() {
+        switch (random.nextInt(16)) {
+            case 0, 1 -> importFeederLimit();
+            case 2 -> replaceFeederFractions();
+            default -> {}
+        }
+        for (String name : REGIONS) {
+            if (!cutOffRegions.contains(name)) {
+                while (center.deliverNextItem(name)) {
+                    requireNonNull(regions.get(name)).limits.recordLimits(feederLimitWatts);
+                }
+            }
+        }
+        deliverAndCheck();
+        if (random.nextInt(8) == 0) {
+            regions.values().forEach(ModelledRegion::checkReturnLimits);
+        }
+    }
+
+    private void importFeederLimit() {
+        String feeder = FEEDERS.get(random.nextInt(FEEDERS.size()));
+        long limitWatts = switch (random.nextInt(5)) {
+            case 0 -> 0;
+            case 1 -> ModelledReturnLimits.SUFFICIENT_LIMIT_WATTS;
+            default -> FRACTION_DENOMINATOR * random.nextLong(1, 500);
+        };
+        submitRequest(OperatorRequest.newBuilder()
+                .setPutFeederLimits(FeederLimits.newBuilder().putMaxReboundWatts(feeder, limitWatts)));
+        feederLimitWatts.compute(feeder, (_, _) -> limitWatts == 0 ? null : limitWatts);
+    }
+
+    /** Revises the event without an amend, as the center does after a feeder's devices have moved. */
+    private void replaceFeederFractions() {
+        EventRecord event = getEvent();
+        if (center.nowMillis >= event.getEndMillis()) {
+            return;
+        }
+        center.applyEntry(CenterEntry.newBuilder()
+                .setRebalanceShares(RebalanceShares.newBuilder()
+                        .setEventId(event.getEventId())
+                        .setBaseRevision(event.getRevision())
+                        .setReplacesFeederFractions(true)
+                        .putAllFeederFractions(drawFeederFractions())));
+        regions.forEach((name, region) -> {
+            if (!cutOffRegions.contains(name)) {
+                region.limits.recordFractions(feederFractions.row(name));
+            }
+        });
+    }
+
+    private Map<String, FeederFractions> drawFeederFractions() {
+        feederFractions.clear();
+        for (String region : REGIONS) {
+            FEEDERS.stream()
+                    .filter(_ -> random.nextBoolean())
+                    .forEach(feeder -> feederFractions.put(
+                            region, feeder, (double) random.nextInt(1, FRACTION_DENOMINATOR) / FRACTION_DENOMINATOR));
+        }
+        return Maps.transformValues(
+                feederFractions.rowMap(),
+                fractions ->
+                        FeederFractions.newBuilder().putAllFractions(fractions).build());
     }
 
     private void createEvent() {
@@ -229,7 +321,7 @@ class AmendedEventPropertyTest {
             }
             EventRecord event = getEvent();
             if (event.containsShares(name) && EventTable.isUndelivered(event.getSharesOrThrow(name))) {
-                region.recordDelivery(model, event.getSharesOrThrow(name), event);
+                region.recordDelivery(model, event.getSharesOrThrow(name), event, feederFractions.row(name));
                 center.deliverEvents(name);
                 region.runAndCheck();
             }

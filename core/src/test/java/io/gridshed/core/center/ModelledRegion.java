@@ -20,6 +20,7 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -35,6 +36,8 @@ final class ModelledRegion {
     private static final int DEVICE_COUNT = 24;
     private static final long DURATION_LIMIT_MILLIS = 600_000;
     private static final long MAX_RESTORE_WINDOW_MILLIS = 960_000;
+
+    final ModelledReturnLimits limits = new ModelledReturnLimits();
 
     private final CenterFixture center;
     private final String name;
@@ -63,17 +66,20 @@ final class ModelledRegion {
             batch.addDevicesBuilder()
                     .setDeviceId(name + index)
                     .setRatedWatts(1000)
+                    .setFeeder(ModelledReturnLimits.FEEDERS.get(index % ModelledReturnLimits.FEEDERS.size()))
                     .setProgram("limited");
         }
         center.applyEntry(CenterEntry.newBuilder().setImportDevices(batch));
         center.deliverAllItems();
     }
 
-    void recordDelivery(ScheduleModel newSchedule, Share newShare, EventRecord newEvent) {
+    void recordDelivery(
+            ScheduleModel newSchedule, Share newShare, EventRecord newEvent, Map<String, Double> feederFractions) {
         if (center.nowMillis < schedule.endMillis()) {
             schedule = newSchedule;
             share = newShare;
             event = newEvent;
+            limits.recordFractions(feederFractions);
         }
     }
 
@@ -121,6 +127,19 @@ final class ModelledRegion {
         });
         confirmStates();
         checkDevices();
+    }
+
+    void checkReturnLimits() {
+        long reboundLimitWatts = event.getReturnLimits().getMaxReboundWatts();
+        findEvent()
+                .filter(RegionEvent::isRunning)
+                .ifPresent(running -> limits.checkExcesses(
+                        getCell(),
+                        running.getSpec(),
+                        reboundLimitWatts == 0
+                                ? Double.POSITIVE_INFINITY
+                                : (double) reboundLimitWatts * share.getWatts() / event.getTargetWatts(),
+                        center.nowMillis));
     }
 
     private void checkTarget() {

@@ -8,10 +8,15 @@ import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FeederLimits;
+import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The region has five equal feeders. The limit of {@code f0} is so low that its excess is nearly its rebound. */
@@ -70,6 +75,31 @@ class FeederShareTest {
         spec.getFeederFractionsBuilder().putFractions("f0", 0.5);
 
         assertThat(quoteExcessWatts(spec)).isPositive();
+    }
+
+    @Test
+    void showsTheExcessOfDevicesThatAllReachTheirDurationLimitBeforeTheEnd() {
+        region.applyChange(RegistryChange.newBuilder()
+                .setPutProgram(Program.newBuilder().setName("limited").setMaxEventDurationMillis(50 * 60_000)));
+        region.enrollDevices(500, (device, _) -> device.setFeeder("f0").setProgram("limited"));
+        region.advanceRound(DEVICE_COUNT + 500);
+        EventSpec.Builder spec = region.createSpec("E1", 5000, 50);
+        spec.getScopeBuilder().addPrograms("limited");
+
+        ReturnForecast quoted = region.quoteCapacity(spec).getPlan().getReturnForecast();
+        region.dispatchEvent(spec);
+        while (region.nowMillis < spec.getEndMillis() - 5 * 60_000) {
+            region.advanceRound(DEVICE_COUNT + 500);
+            region.commitConfirmations();
+            region.runRound("E1");
+        }
+
+        assertThat(region.getEvent("E1").assignedDevices().isEmpty()).isTrue();
+        assertThat(List.of(quoted, region.getEvent("E1").controllerState().getReturnForecast()))
+                .allSatisfy(forecast -> {
+                    assertThat(forecast.getPeakReboundWatts()).isGreaterThan(10_000);
+                    assertThat(getExcessWatts(forecast)).isGreaterThan(forecast.getPeakReboundWatts() * 9 / 10);
+                });
     }
 
     @Test
@@ -167,6 +197,41 @@ class FeederShareTest {
         assertThat(quoteExcessWatts(spec)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesALimitToAnEventThatEndsAfterTheReboundOfAnotherHasDecayed(boolean hasSelection) {
+        reportLoadRatio(0.4);
+        EventSpec.Builder spec = createScheduledSpec("E2", 200, 5).setRestoreWindowMillis(360_000);
+        putLimitWithoutWindow(spec);
+
+        int startHour = hasSelection ? 0 : 1;
+        region.dispatchEvent(createScheduledSpec("E1", 1000, startHour)
+                .setEndMillis(region.nowMillis + 2 * HOUR_MILLIS)
+                .setRestoreWindowMillis(3 * HOUR_MILLIS / 2));
+        reportLoadRatio(0.4);
+        region.runRound("E1");
+
+        assertThat(region.getEvent("E1").selectedDevices().isEmpty()).isNotEqualTo(hasSelection);
+        assertThat(quoteWindowMillis(spec)).isZero();
+        assertThat(quoteExcessWatts(spec)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.4, 0", "0.4, 20", "0.8, 120"})
+    void dividesALimitWithAnEarlierEventThatStillRebounds(double loadRatio, int minutesAfterHardEnd) {
+        reportLoadRatio(loadRatio);
+        long hardEndMillis = region.nowMillis + 2 * HOUR_MILLIS;
+        long endMillis = hardEndMillis + 60_000L * minutesAfterHardEnd;
+        EventSpec.Builder spec = region.createSpec("E2", 200, 50)
+                .setStartMillis(endMillis - HOUR_MILLIS)
+                .setEndMillis(endMillis);
+        putLimitWithoutWindow(spec);
+
+        region.dispatchEvent(createScheduledSpec("E1", 600, 1));
+
+        assertThat(quoteWindowMillis(spec)).isPositive();
+    }
+
     @Test
     void doesNotDivideALimitBetweenAnEventAndItsOwnLaterPlan() {
         EventSpec.Builder spec = createDailySpec("E1");
@@ -178,6 +243,26 @@ class FeederShareTest {
 
         assertThat(getExcessWatts(region.getEvent("E1").controllerState().getReturnForecast()))
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An event is not planned in a gap", withExceptions = AssertionError.class)
+    void showsTheExcessOverALimitThatIsImportedInAGap() {
+        EventSpec.Builder spec = createDailySpec("E1");
+        var _ = putSufficientLimit(spec);
+        region.dispatchEvent(spec);
+        region.nowMillis += 6 * HOUR_MILLIS;
+
+        putLimit(1);
+        for (int round = 0; round < 60; round++) {
+            region.advanceRound(DEVICE_COUNT);
+            if (RoundSchedule.isRoundDue(region.getEvent("E1"), region.nowMillis, DispatchSettings.DEFAULT)) {
+                region.runRound("E1");
+            }
+        }
+
+        assertThat(getExcessWatts(region.getEvent("E1").controllerState().getReturnForecast()))
+                .isPositive();
     }
 
     private EventSpec.Builder createScheduledSpec(String eventId, int deviceCount, int startHour) {
@@ -203,6 +288,26 @@ class FeederShareTest {
         putLimit(limitWatts);
         assertThat(quoteExcessWatts(spec)).isZero();
         return limitWatts;
+    }
+
+    private void reportLoadRatio(double loadRatio) {
+        region.advanceRound(0);
+        IntStream.range(0, DEVICE_COUNT)
+                .forEach(index -> region.reportPower(index, (int) (loadRatio * PlannerFixture.RATED_WATTS)));
+    }
+
+    /** Sets the limit of {@code f0} to between 1.2 and 1.32 times the lowest that needs no longer window for {@code spec}. */
+    private void putLimitWithoutWindow(EventSpec.Builder spec) {
+        long limitWatts = quoteExcessWatts(spec) / 2;
+        do {
+            limitWatts = limitWatts * 11 / 10;
+            putLimit(limitWatts);
+        } while (quoteWindowMillis(spec) > 0);
+        putLimit(limitWatts * 12 / 10);
+    }
+
+    private long quoteWindowMillis(EventSpec.Builder spec) {
+        return region.quoteCapacity(spec).getPlan().getReturnForecast().getReboundWindowMillis();
     }
 
     private long quoteExcessWatts(EventSpec.Builder spec) {
