@@ -42,6 +42,7 @@ import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionInputs;
+import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
@@ -81,6 +82,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -792,6 +794,32 @@ class ReconciliationTest {
         awaitFeederFraction(north, 0.75);
         assertThat(south.events.get("E1").getFeederFractions().getFractionsMap())
                 .isEqualTo(Map.of("shared", 0.25));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cut-off region keeps its fraction, and the others still get theirs",
+            withExceptions = AssertionError.class)
+    void dividesAtMostTheLimitOfAFeederThatIsSplitWhileItsRegionIsCutOff() throws IOException {
+        String header = "device_id,region,device_type,rated_kw,feeder\n";
+        importFile(services, (header + "d1,south,battery,5,shared\n").getBytes(UTF_8));
+        services.feeders()
+                .importLimits(RegistryCluster.createUpload(
+                        createCaller("limits"),
+                        "feeders.csv",
+                        "feeder,max_rebound_mw\nshared,1\n",
+                        ColumnMapping.EMPTY));
+        createEvent();
+        south.isReachable = false;
+
+        importFile(services, (header + "d2,north,battery,5,shared\n").getBytes(UTF_8));
+        waitUntil().until(() -> getSharedFraction(north) < 1);
+
+        assertThat(getSharedFraction(north) + getSharedFraction(south)).isLessThanOrEqualTo(1);
+    }
+
+    private static double getSharedFraction(ScriptedRegion region) {
+        return ReturnLimitShares.getFeederFraction(region.events.get("E1").getFeederFractions(), "shared");
     }
 
     private static void awaitFeederFraction(ScriptedRegion region, double fraction) {

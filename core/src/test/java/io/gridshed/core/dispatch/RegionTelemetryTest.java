@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegionTelemetryTest {
     private final PlannerFixture region = new PlannerFixture();
@@ -56,6 +57,31 @@ class RegionTelemetryTest {
         }
 
         assertThat(refreshAvailableWatts()).isCloseTo(idleWatts - 400.0 * RATED_WATTS, within(20.0 * RATED_WATTS));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An emergency's target counts the devices that it takes from lower events",
+            withExceptions = AssertionError.class)
+    void lowersTheLoadByAnEmergencyForTheAvailablePower() {
+        region.enrollDevices(80, 1);
+        region.advanceRound(80);
+        int initialCount = region.dispatchEvent(region.createSpec("E1", 36, 50));
+        for (int round = 0; round < 10; round++) {
+            region.advanceRound(80);
+        }
+        int availableCount = (int) (refreshAvailableWatts() / RATED_WATTS);
+
+        region.dispatchEvent(region.createSpec("emergency", availableCount, 95));
+        for (int round = 0; round < 30; round++) {
+            region.advanceRound(80);
+            region.commitConfirmations();
+            region.runRound("emergency");
+            region.runRound("E1");
+        }
+
+        assertThat(IntStream.range(0, 80).filter(region::isCurtailed).count() - initialCount)
+                .isGreaterThanOrEqualTo(availableCount * 9 / 10);
     }
 
     @ParameterizedTest

@@ -59,6 +59,21 @@ class ControlledReturnTest {
         assertThat(rebound.returnHours()).isLessThan(3);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "No feeder is measured, so its excess is an estimate",
+            withExceptions = AssertionError.class)
+    void showsAtLeastTheTrueExcessOfAFeeder() {
+        var study = new ReturnStudy(FieldFleet.createVariant("field", 1), 6000, 1, 1, 0);
+        double peakRatio = study.runRebound(true).feederPeakRatios().get(1);
+
+        LoopRegion north = study.loop.regions.get("north");
+        double limitWatts = (double) north.state.getFeederLimits().get("f1");
+        assertThat(north.getEvent("a").controllerState().getReturnForecast().getFeederExcessesList())
+                .anyMatch(excess ->
+                        excess.getFeeder().equals("f1") && excess.getExcessWatts() >= (peakRatio - 1) * limitWatts);
+    }
+
     private static ReturnStudy createStudy(double eventHours) {
         return new ReturnStudy(LoopFleet.PHYSICAL, DEVICE_COUNT, 1, eventHours, 0);
     }

@@ -12,6 +12,7 @@ import io.gridshed.simulator.dispatch.QuoteStudy.Outcome;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares quotes and plans with the true shed of appliances that decay and rebound. */
 class QuoteTest {
@@ -57,6 +58,31 @@ class QuoteTest {
         assertThat(evening.quotedWatts())
                 .as("any target needs the whole limit on commanded load")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An event as long as its duration limit must replace its devices just before its end",
+            withExceptions = AssertionError.class)
+    void quotesAnEventAsLongAsItsDurationLimitOnAMildEvening() {
+        var study = new QuoteStudy(LoopFleet.PHYSICAL, 6, ClosedLoop.ONE_REGION);
+        study.runEarlierDay(new Day(1, 35, 10, 16, 2), DEVICE_COUNT);
+
+        assertThat(study.runDay(new Day(3, 31, 14, 18, 4), DEVICE_COUNT, 1, _ -> {})
+                        .quotedWatts())
+                .isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The quote is too high for the last hour", withExceptions = AssertionError.class)
+    void holdsTheQuoteUnderALimitOfOneHour() {
+        var study = new QuoteStudy(LoopFleet.PHYSICAL, 6, ClosedLoop.ONE_REGION);
+        study.runEarlierDay(new Day(1, 35, 10, 16, 2), DEVICE_COUNT);
+
+        Outcome outcome = study.runDay(new Day(2, 33, 11, 15, 1), DEVICE_COUNT, 1, _ -> {});
+
+        // So small a fleet has a sampling error of about 10% at the end.
+        assertThat(outcome.shedRatios()).allMatch(ratio -> ratio > 0.7);
     }
 
     @Test
