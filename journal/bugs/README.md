@@ -21,7 +21,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A cell that started with clocks ahead ended timed exemptions](unconfirmed-time-ends-exemptions.md)
 - [A cell that was being rebuilt stored a moved device's earlier readings as its own](rebuilding-cell-stores-moved-readings.md)
 - [A cell that was known to run on old disks kept curtailing](rolled-back-cell-keeps-curtailing.md)
-- [A cell whose disks are all slow confirms no cancel (open)](slow-cell-keeps-cancel-pending.md)
+- [A cell whose disks were all slow kept a cancel pending](slow-cell-keeps-cancel-pending.md)
 - [A cell with slow disks confirmed no cancel](slow-cell-confirms-nothing.md)
 - [A center from an old copy of its archive repeats a payment run](old-archive-reuses-run-number.md)
 - [A center node with a fast clock acknowledged `cancel-all` and cancelled nothing](cancel-all-on-fast-center-clock.md)
@@ -36,7 +36,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A charger whose state was delayed stayed at its resuming limit](delayed-state-prolongs-resume.md)
 - [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
-- [A command that arrives late can break a rest or a season's count (open)](late-command-exceeds-limit.md)
+- [A command that arrived late could break a rest or a season's count](late-command-exceeds-limit.md)
 - [A command that was never confirmed earns the credits (open)](unconfirmed-command-earns-credit.md)
 - [A connector sends a curtailment after an acknowledged cancel](curtailment-sent-after-cancel.md)
 - [A connector's restart raised paused chargers to 6 A](restart-ends-qualified-pause.md)
@@ -63,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A device that was enrolled elsewhere during its removal was never redirected](reenrollment-during-removal.md)
 - [A device that was moved twice lost its region to a stale redirect](stale-redirect-after-second-move.md)
 - [A device that was offline during its move stayed charged](offline-move-stays-charged.md)
+- [A device's new region acknowledged an exemption under the former region's lease](new-region-ignores-former-lease.md)
 - [A device's row was reported as counted while a longer row counted](hidden-row-reported-as-counted.md)
 - [A device's status ended before the ramp that it was in](status-omits-ramp-of-displacing-event.md)
 - [A disk with slow fsyncs throttled readings to a few kB/s](slow-fsync-throttles-readings.md)
@@ -174,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A removed node's certificate was accepted until it expired](removed-node-keeps-access.md)
 - [A renamed group's curtailment was served after the import's acknowledgement](renamed-group-served-after-acknowledgement.md)
 - [A repeated restore with data loss swaps two devices' readings](repeated-lossy-restore-swaps-readings.md)
+- [A replaced center node refused an emergency for good, and answered 500](replaced-center-node-refuses-event.md)
 - [A replaced node served its devices for another minute](replaced-node-keeps-serving.md)
 - [A replacement during a partition shed 150% of the target](openadr-replacement-doubles-share.md)
 - [A replacement restarted `open_ended_duration`](openadr-open-ended-bound-restarts.md)
@@ -210,6 +212,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restored region lacks acknowledged changes that no rebuild sends again](restore-forgets-what-is-sent-once.md)
 - [A result request waited minutes for a failed region, and then reported success](result-request-hides-failed-region.md)
 - [A resume deleted a former system's TxProfile of 0 A](resume-deletes-former-pause.md)
+- [A returning device's release waited behind another event's pushes](overdue-release-waits-behind-pushes.md)
 - [A reused idempotency key ran another result request, import or correction](reused-key-of-result-requests.md)
 - [A revised reading was listed as a conflict](revision-listed-as-conflict.md)
 - [A revoked or expired token finishes a request that it had begun](revoked-token-finishes-open-request.md)
@@ -325,6 +328,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An exemption stays pending while a divided group is assigned](divided-group-keeps-exemption-pending.md)
 - [An exemption waited behind earlier imports and opt-outs](exemption-waits-behind-backlog.md)
 - [An exemption was acknowledged while a group still curtailed its home](exemption-ignores-group-elsewhere.md)
+- [An exemption was listed as in force while its region was cut off](list-shows-unconfirmed-exemption-in-force.md)
 - [An export to a full disk exited with 0](export-to-full-disk.md)
 - [An extension that a partition delayed past the end was acknowledged and dropped](openadr-lost-extension.md)
 - [An import after a month of events stopped a region for good](saved-records-exhaust-heap.md)
@@ -334,7 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An import moved an event's payment to another home](import-moves-payment.md)
 - [An import reported a conflicting row as counted](import-counts-conflicting-row.md)
 - [An import waited an hour for a node that had stopped](import-hangs-on-silent-node.md)
-- [An imported row of several intervals is split wrongly, or refused, near a move (open)](split-row-near-a-move.md)
+- [An imported row of several intervals was split wrongly, or refused, near a move](split-row-near-a-move.md)
 - [An interrupted restore changes what the next one reads](interrupted-restore-changes-its-inputs.md)
 - [An offline device was not paid for a gap that it missed](missed-gap-unpaid.md)
 - [An offline device's rest began before its curtailment had ended](rest-counts-from-missed-release.md)
@@ -413,7 +417,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [One paused or corrupt node stopped a region's backup](backup-depends-on-one-node.md)
 - [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
 - [One voter with a low disk stored none of its devices' readings](one-low-disk-refuses-readings.md)
-- [Opt-outs for one event are never freed (open)](event-opt-outs-never-freed.md)
+- [Opt-outs for one event were never freed](event-opt-outs-never-freed.md)
 - [Other spellings of a home dropped its exemption](second-spelling-of-home.md)
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](uploads-without-status.md)
 - [Permitted requests exhaust a center node's heap](requests-exhaust-heap.md)
