@@ -4,7 +4,7 @@ import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from fractions import Fraction
 
 BUCKET_COUNT = 8192
@@ -29,6 +29,8 @@ class EventRows:
     start_s: float
     # The home_id, program and shed_wh of each device, treated or control.
     rows: list[tuple[str, str, int]]
+    # The home_id and program of those that earn no credits.
+    ineligible_payees: set[tuple[str, str]] = field(default_factory=set)
 
 
 @dataclass
@@ -46,6 +48,7 @@ class RowPart:
     has_joined: bool
     is_measured: bool
     is_shared: bool
+    is_ineligible: bool
     # shed_wh, scaled up from the row's measured time to its curtailed time.
     scaled_shed_wh: int
 
@@ -106,7 +109,10 @@ def compute_payments(
             weights = {home_id: max(0, home_wh) for home_id, home_wh in shed_wh[program].items()}
             for home_id, cents in divide_cents(math.floor(100 * total_usd + Fraction(1, 2)), weights).items():
                 payee = (get_account(home_id, event.start_s), home_id, program)
-                payments[(event.event_id, *payee)] = cents + int(100 * Fraction(rate.usd_per_event))
+                payments[(event.event_id, *payee)] = cents
+                if (home_id, program) in event.ineligible_payees:
+                    continue
+                payments[(event.event_id, *payee)] += int(100 * Fraction(rate.usd_per_event))
                 if season_cents := int(100 * Fraction(rate.usd_per_season)):
                     payments.setdefault((rate.season, *payee), season_cents)
     return payments

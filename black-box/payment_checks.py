@@ -66,6 +66,7 @@ def divide_row(evidence: Json, row: Json) -> list[RowPart]:
             has_joined=payee["treated"] and payee.get("home_id") != participant.get("home_id"),
             is_measured=has_reading or owned_count == 0 or row["shed_wh"] != 0,
             is_shared="several_regions" in row["flags"],
+            is_ineligible="ineligible" in row["flags"] and payee["treated"],
         )
         for payee in [own, *others]
     ]
@@ -98,9 +99,16 @@ def compute_expected_payments(history: History, ledger: Json, is_premises: bool)
         for row in list_rows(entry) if has_window(entry) else []:
             for part in divide_row(entry, row):
                 parts[entry["event_id"], part.home_id].append(part)
+    provisional_event_ids = {
+        entry["event_id"] for entry in history.finals["evidence"] if entry["manifest"]["stage"] == "provisional"
+    }
     for (event_id, home_id), home_parts in parts.items():
         shed_wh = compute_premises_shed(home_parts) if is_premises else sum_device_shed(home_parts)
         events[event_id].rows += [(home_id, program, program_wh) for program, program_wh in shed_wh.items()]
+        deciding_parts = [part for part in home_parts if not part.is_premises or event_id in provisional_event_ids]
+        events[event_id].ineligible_payees |= {(home_id, part.program) for part in deciding_parts if part.is_ineligible} - {
+            (home_id, part.program) for part in deciding_parts if not part.is_ineligible
+        }
 
     def get_account(home_id: str, time: float) -> str:
         return accounts[home_id].get(max((start for start in accounts[home_id] if start <= time), default=0), "")

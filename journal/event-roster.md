@@ -46,7 +46,7 @@ An event that had started by the upgrade keeps all its candidates, as its releas
 
 - An interval in which a device was curtailed in two homes goes to one of them. Totals by feeder use the row's first feeder.
 - A row's `unit`, which only affects the standard error, is read from the registry at the first version. So is whether a home that changed during the event is a large site.
-- A treated device that never received its command has a period, and so earns the credit. The log cannot tell it from one that obeyed while offline, and [its readings could not either](bugs/unconfirmed-command-earns-credit.md).
+- A treated device that never received its command has a period, and so earns the credit, unless [its readings prove that](bugs/command-that-never-arrived-earns-credit.md). The log cannot tell it from one that obeyed while offline.
 - The change feed reads the center's directory, not this roster.
 
 ## Wrong guesses

@@ -8,6 +8,6 @@
 
 **Fix.** The flag is removed from results, the ledger and the black-box model of payments. Every device with a curtailment period earns the credits. Reading the ramp-in's statuses too would not have helped, because these readings had none.
 
-**Cost.** A device that was selected in advance and never curtailed earns the credits again. That is the smaller error.
+**Cost.** A device that was selected in advance and never curtailed earns the credits again. That is the smaller error. The flag has since returned [for a proven case](command-that-never-arrived-earns-credit.md).
 
 **Tests.** `UnconfirmedCommandCreditTest.paysTheCreditsOfAHomeThatOptsOutDuringTheRampIn` and `paysAnOfflineDeviceThatObeysWithOrWithoutStatuses`.

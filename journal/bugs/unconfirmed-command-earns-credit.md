@@ -15,6 +15,16 @@
 | Log the confirmation of every command | More entries on the log that carries cancels, and a lost acknowledgement still looks like a lost command |
 | The flag, with the reading's status as evidence | Built, and removed: [homes that obeyed lost their credits](curtailed-home-loses-credits.md) |
 
-**Left to try.** Withhold a credit only on positive evidence: a logged opt-out that precedes the device's own start, or statuses that report no curtailment for the window and the ramp-in.
+**Second attempt: positive evidence only.** A curtailed home must never lose its credit, so evidence counts only if no curtailed device can produce it.
 
-**Test.** The three `paysNoCredit` tests of `UnconfirmedCommandCreditTest` are expected to fail.
+| Evidence | Verdict |
+|---|---|
+| Readings with a sequence number from before the command | [Built](command-that-never-arrived-earns-credit.md) |
+| Readings that report no curtailed seconds | Not evidence: 0 is the default of `curtailed_s`, so they equal those of `paysAnOfflineDeviceThatObeysWithOrWithoutStatuses` |
+| A logged opt-out before the device's own start | Not built. An offline device does not know of an opt-out at the API. After one at the device, the resident can opt in again, and the protocol neither rejects a push that arrives then nor forbids a resumption. The log is then that of `paysNoCreditForAHomeThatOptsOutBeforeTheStart`, and `paysADeviceThatObeysAfterALoggedOptOut` needs the opposite result |
+
+A device that confirms its release before its start has no period, and earns nothing.
+
+**What stays open.** A device that was not curtailed still earns the credits if it had the command, uploads no reading of the event, or is a charger or a vendor's device. So does one of an event whose device rows are missing, or provisional and older than its premises rows.
+
+**Test.** Three `paysNoCredit` tests of `UnconfirmedCommandCreditTest` are expected to fail.

@@ -8,6 +8,7 @@ import io.gridshed.core.payments.ShedScale;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.MeterSource;
@@ -92,17 +93,14 @@ final class EventRows {
 
     private void readRegion(String region, HomeMeasurements homes) {
         for (MeterSource source : MeterSource.values()) {
-            List<PublishedManifest<RegionalManifest>> newestFirst = versions.reversed().stream()
-                    .flatMap(version -> version.regions().stream())
-                    .filter(regional -> regional.manifest().region().equals(region)
-                            && hasSource(regional, source)
-                            && !isContinued(regional))
-                    .toList();
+            List<PublishedManifest<RegionalManifest>> newestFirst = listNewestFirst(region, source);
             if (newestFirst.isEmpty()) {
                 continue;
             }
             VerificationParameters parameters =
                     newestFirst.getFirst().manifest().parameters();
+            boolean hasCurrentDeviceRows =
+                    hasCurrentDeviceRows(newestFirst.getFirst().manifest());
             Stream.concat(streamRows(newestFirst.getFirst()), streamEarlierControls(newestFirst))
                     .forEach(row -> {
                         boolean isMeasured = row.countMeasuredIntervals(parameters) > 0
@@ -115,10 +113,28 @@ final class EventRows {
                                     isMeasured,
                                     ShedScale.computeScale(row, parameters)::scaleShed);
                         } else {
-                            homes.addPremisesRow(row, getProgram(row.participant()), isMeasured);
+                            homes.addPremisesRow(row, getProgram(row.participant()), isMeasured, hasCurrentDeviceRows);
                         }
                     });
         }
+    }
+
+    private List<PublishedManifest<RegionalManifest>> listNewestFirst(String region, MeterSource source) {
+        return versions.reversed().stream()
+                .flatMap(version -> version.regions().stream())
+                .filter(regional -> regional.manifest().region().equals(region)
+                        && hasSource(regional, source)
+                        && !isContinued(regional))
+                .toList();
+    }
+
+    /** Returns whether the region's newest device rows cover every occurrence of {@code manifest}. None follows a final version. */
+    private boolean hasCurrentDeviceRows(RegionalManifest manifest) {
+        return listNewestFirst(manifest.region(), MeterSource.DEVICES).stream()
+                .limit(1)
+                .map(PublishedManifest::manifest)
+                .anyMatch(devices ->
+                        devices.version() >= manifest.version() || devices.stage() != ResultStage.PROVISIONAL);
     }
 
     /** Before format version 4, a day-matching version has no control rows, so those of an earlier method have the controls' credit. */

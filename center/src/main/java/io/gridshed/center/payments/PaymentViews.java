@@ -127,7 +127,10 @@ final class PaymentViews {
                 "Nothing is owed any more: the account, the program, the rate or the result has changed.";
             case PARTICIPATION_SEASON -> credit + " for taking part in the season.";
             case PARTICIPATION_CONTROL, PARTICIPATION_TREATED ->
-                credit + " for taking part. " + explainEnergy(line, requireNonNull(pool));
+                (line.getIsIneligible()
+                                ? "No credit, because no device could be curtailed. "
+                                : credit + " for taking part. ")
+                        + explainEnergy(line, requireNonNull(pool));
         };
     }
 

@@ -33,6 +33,7 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.results.SignedManifest;
@@ -82,6 +83,9 @@ final class LedgerFixture implements ResultSource {
     Instant windowStart = FIRST_DAY;
 
     Duration windowLength = Duration.ofHours(1);
+
+    /** That of the regions' next versions. */
+    ResultStage stage = ResultStage.FINAL;
 
     private final ListMultimap<String, ResultVersion> versions = ArrayListMultimap.create();
     private final Map<String, List<ResultRow>> rowsByHash = new HashMap<>();
@@ -180,7 +184,7 @@ final class LedgerFixture implements ResultSource {
                 .build()));
     }
 
-    /** Each row is "DEVICE HOME WH", where WH can be "control" or "missing". A fourth field is the number of the 12 intervals that are missing, and further ones are the commands. A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
+    /** Each row is "DEVICE HOME WH", where WH can be "control", "missing" or "ineligible". A fourth field is the number of the 12 intervals that are missing, and further ones are the commands. A device whose name starts with "south" is in that region. It has no program, like a row of an earlier release. */
     void publishResult(String eventId, BaselineMethod method, String... rows) {
         publishVersion(eventId, method, MeterSource.DEVICES, rows);
     }
@@ -283,6 +287,8 @@ final class LedgerFixture implements ResultSource {
                                     region,
                                     "version",
                                     version,
+                                    "stage",
+                                    stage,
                                     "pageCount",
                                     1,
                                     "parameters",
@@ -299,6 +305,7 @@ final class LedgerFixture implements ResultSource {
         List<String> fields = Splitter.on(' ').splitToList(row);
         boolean isTreated = !fields.get(2).equals("control");
         boolean isMissing = fields.get(2).equals("missing");
+        boolean isIneligible = fields.get(2).equals("ineligible");
         return LENIENT_MAPPER.convertValue(
                 Map.of(
                         "participant",
@@ -309,6 +316,8 @@ final class LedgerFixture implements ResultSource {
                                 fields.get(1),
                                 "treated",
                                 isTreated,
+                                "ineligible",
+                                isIneligible,
                                 "commands",
                                 fields.size() > 4
                                         ? String.join(" ", fields.subList(4, fields.size()))
@@ -316,7 +325,7 @@ final class LedgerFixture implements ResultSource {
                                 "excludedIntervals",
                                 List.of()),
                         "shedWh",
-                        isTreated && !isMissing ? fields.get(2) : "0",
+                        isTreated && !isMissing && !isIneligible ? fields.get(2) : "0",
                         "missingIntervalCount",
                         isMissing ? "12" : Iterables.get(fields, 3, "0"),
                         "flags",

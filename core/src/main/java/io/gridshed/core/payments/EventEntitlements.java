@@ -22,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Divides each program's verified Wh, and their price, among its homes in proportion to their positive measurements. A floor on
- * each measurement alone would pay for noise. Every home of either arm also gets the credit per event.
+ * each measurement alone would pay for noise. Every eligible home of either arm also gets the credit per event.
  */
 public final class EventEntitlements implements Entitlements {
     /** Wh times micro-USD per kWh is in units of 10^-7 cents. */
@@ -98,7 +98,10 @@ public final class EventEntitlements implements Entitlements {
             lines.add(home.toBuilder()
                     .setCreditedWh(division.creditedWh[index])
                     .setEnergyCents(division.energyCents[index])
-                    .setCreditCents(measurements.getRate(home.getProgram()).getEventCents())
+                    .setCreditCents(
+                            home.getIsIneligible()
+                                    ? 0
+                                    : measurements.getRate(home.getProgram()).getEventCents())
                     .build());
         }
         return lines;

@@ -72,6 +72,7 @@ public final class HomeMeasurements {
         Participant device = row.participant();
         MeasuredRow common = MeasuredRow.newBuilder()
                 .setIsMeasured(isMeasured)
+                .setIsIneligible(!device.earnsCredits())
                 .setHasMissingReadings(device.treated() && (!isMeasured || row.missingIntervalCount() > 0))
                 .build();
         addParticipant(
@@ -80,7 +81,8 @@ public final class HomeMeasurements {
                 common.toBuilder()
                         .setShedWh(row.computeOwnShedWh())
                         .setScaledShedWh(scaleShed.applyAsLong(row.computeOwnShedWh()))
-                        .setHasTreatedDeviceRow(device.treated()));
+                        .setHasTreatedDeviceRow(device.treated())
+                        .setEarnsCredits(device.earnsCredits()));
         for (OtherHome other : device.resolveOtherHomes()) {
             addOtherHome(
                     device,
@@ -89,20 +91,26 @@ public final class HomeMeasurements {
                             .setShedWh(other.shedWh())
                             .setScaledShedWh(scaleShed.applyAsLong(other.shedWh()))
                             .setHasTreatedDeviceRow(other.treated())
+                            .setEarnsCredits(device.earnsCredits() || !other.treated())
                             .setHasJoined(other.treated() && !other.homeId().equals(device.homeId())));
         }
     }
 
     /** As {@link #addDeviceRow}. The row also makes its homes take part, since it can be newer than the device rows. */
     public void addPremisesRow(ResultRow row, String program, boolean isMeasured) {
+        addPremisesRow(row, program, isMeasured, /* hasCurrentDeviceRows= */ false);
+    }
+
+    /** @param hasCurrentDeviceRows whether the region's device rows cover every occurrence of {@code row}, and so decide the credits */
+    public void addPremisesRow(ResultRow row, String program, boolean isMeasured, boolean hasCurrentDeviceRows) {
+        MeasuredRow common =
+                MeasuredRow.newBuilder().setEarnsCredits(!hasCurrentDeviceRows).build();
         Participant home = row.participant();
         addParticipant(
-                home,
-                program,
-                MeasuredRow.newBuilder().setHasTreatedDeviceRow(home.treated() && home.otherHomes() != null));
+                home, program, common.toBuilder().setHasTreatedDeviceRow(home.treated() && home.otherHomes() != null));
         home.resolveOtherHomes()
-                .forEach(other ->
-                        addOtherHome(home, other, MeasuredRow.newBuilder().setHasTreatedDeviceRow(other.treated())));
+                .forEach(
+                        other -> addOtherHome(home, other, common.toBuilder().setHasTreatedDeviceRow(other.treated())));
         if (home.treated()) {
             addRow(MeasuredRow.newBuilder()
                     .setHomeId(resolveHomeId(home.homeId(), home.deviceId()))
@@ -154,6 +162,8 @@ public final class HomeMeasurements {
                 .setHomeId(line.getHomeId())
                 .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
                 .setIsMeasured(true)
+                .setEarnsCredits(!line.getIsIneligible())
+                .setIsIneligible(line.getIsIneligible())
                 .setShedWh(line.getMeasuredWh());
     }
 
@@ -273,6 +283,7 @@ public final class HomeMeasurements {
                                         ? Participation.PARTICIPATION_TREATED
                                         : Participation.PARTICIPATION_CONTROL)
                         .setMeasuredWh(measuredWh + sum.getLostShedWh())
+                        .setIsIneligible(sum.getIsIneligible() && !sum.getEarnsCredits())
                         .build(),
                 sum.getIsTreated() && !isMeasured && sum.getLostShedWh() == 0,
                 isEstimated);

@@ -48,7 +48,7 @@ public final class SeasonEntitlements implements Entitlements {
         for (SeasonEvent event : events) {
             for (LedgerLine line : event.participants.listLines(bucket)) {
                 Long cents = event.centsByProgram.get(line.getProgram());
-                if (cents != null) {
+                if (cents != null && !line.getIsIneligible()) {
                     credits.add(line.toBuilder()
                             .clearMeasuredWh()
                             .clearCreditedWh()

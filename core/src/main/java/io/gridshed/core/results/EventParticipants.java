@@ -11,6 +11,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.Precooling;
@@ -227,6 +228,12 @@ public final class EventParticipants implements ParticipantPages {
             excluded = IntervalRange.fromRangeSet(remaining);
         }
         ownership.addExclusions(lost, intervalShares);
+        // Another region's log has other indexes, and a connector does not know of a command whose response it lost.
+        boolean isIneligible = roster.getIneligibleDevices().contains(deviceIndex)
+                && unowned.isEmpty()
+                && registry.getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
+                && new CommandReceipts(parameters, statusLoader)
+                        .hasMissedAllCommands(deviceIndex, roster.listCohorts(deviceIndex));
         boolean hasShares = parameters.resolveMethodVersion() >= 4;
         return new Participant(
                 member.deviceId(),
@@ -247,7 +254,8 @@ public final class EventParticipants implements ParticipantPages {
                 hasShares
                         ? ImmutableList.copyOf(Iterables.concat(
                                 enrolled.listOtherHomes(), treatedHomes.listOtherPrograms(deviceIndex)))
-                        : null);
+                        : null,
+                (hasShares && isIneligible) ? Boolean.TRUE : null);
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {

@@ -61,6 +61,7 @@ final class EventRoster {
     private final VerificationParameters parameters;
     private final RoaringBitmap treated;
     private final RoaringBitmap participants;
+    private final RoaringBitmap ineligible;
     private final ImmutableListMultimap<Integer, EligibleSet> eligibleSetsByPage;
     private final ImmutableListMultimap<Integer, PeriodCohort> cohortsByPage;
 
@@ -98,14 +99,18 @@ final class EventRoster {
                 PeriodCohort::devices);
 
         participants = RoaringBitmap.or(event.selectedDevices(), strata.getCandidates());
+        RoaringBitmap eligible =
+                RoaringBitmap.or(eligibleSets.stream().map(EligibleSet::devices).iterator());
         if (!entries.isEmpty()) {
-            RoaringBitmap eligible = RoaringBitmap.or(
-                    eligibleSets.stream().map(EligibleSet::devices).iterator());
-            eligible.or(
-                    RoaringBitmap.and(event.selectedDevices(), event.periods().devices()));
-            participants.and(eligible);
+            participants.and(RoaringBitmap.or(
+                    eligible,
+                    RoaringBitmap.and(event.selectedDevices(), event.periods().devices())));
         }
         treated = RoaringBitmap.and(event.selectedDevices(), participants);
+        ineligible = migratedLogIndex > 0 ? new RoaringBitmap() : RoaringBitmap.andNot(treated, eligible);
+        event.changes().stream()
+                .filter(change -> change.notBeforeMillis() <= change.timeMillis())
+                .forEach(change -> ineligible.andNot(change.addedDevices()));
         firstLogIndex = LongStream.concat(
                         event.changes().stream()
                                 .filter(change -> !change.addedDevices().isEmpty())
@@ -118,6 +123,18 @@ final class EventRoster {
 
     RoaringBitmap getTreatedDevices() {
         return treated;
+    }
+
+    /** Returns the treated devices that were only selected in advance, and were eligible at no start or later round. */
+    RoaringBitmap getIneligibleDevices() {
+        return ineligible;
+    }
+
+    /** Returns the periods of a device in the order of their commands. */
+    List<PeriodCohort> listCohorts(int deviceIndex) {
+        return cohortsByPage.get(DevicePages.getFirstIndex(deviceIndex)).stream()
+                .filter(cohort -> cohort.devices().contains(deviceIndex))
+                .toList();
     }
 
     /** Returns both arms. */
@@ -269,9 +286,9 @@ final class EventRoster {
         List<Enrollment> enrollments = new ArrayList<>();
         int windowCount = parameters.countWindowIntervals();
         long previousEndMillis = Long.MIN_VALUE;
-        for (PeriodCohort cohort : cohortsByPage.get(DevicePages.getFirstIndex(deviceIndex))) {
+        for (PeriodCohort cohort : listCohorts(deviceIndex)) {
             long startMillis = cohort.getStartMillis();
-            if (!cohort.devices().contains(deviceIndex) || cohort.getEndMillis(deviceIndex) <= startMillis) {
+            if (cohort.getEndMillis(deviceIndex) <= startMillis) {
                 continue;
             }
             DeviceRecord record = findRecord(history, cohort.period().getCommandIndex(), startMillis);

@@ -273,6 +273,7 @@ public final class HomeParticipants implements ParticipantPages {
                                 .map(units::findUnit)
                                 .orElse(null),
                 record.getProgram(),
-                listOtherHomes(devices, record, members));
+                listOtherHomes(devices, record, members),
+                /* ineligible= */ null);
     }
 }

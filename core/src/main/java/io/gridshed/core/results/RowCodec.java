@@ -80,6 +80,7 @@ public final class RowCodec {
     private static final List<String> VERSION_1_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("metering"));
     private static final List<String> VERSION_2_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("interval_shares"));
     private static final List<String> VERSION_3_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("other_homes"));
+    private static final int FLAGS_INDEX = COLUMNS.indexOf("flags");
     private static final Pattern HOME_PATTERN =
             Pattern.compile("(treated|control):(\\d+\\.\\.\\d+):(-?\\d+):([^:]*):([^:]*)");
     private static final Pattern SHARE_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\d+)/(\\d+):(\\d+)");
@@ -159,6 +160,7 @@ public final class RowCodec {
         Iterator<String> addedField = fields.listIterator(VERSION_1_COLUMNS.size());
         Iterator<String> sharingField = fields.listIterator(Math.min(fields.size(), VERSION_2_COLUMNS.size()));
         boolean isVersion1 = !addedField.hasNext();
+        Set<ResultFlag> flags = parseFlags(fields.get(FLAGS_INDEX));
         return new ResultRow(
                 new Participant(
                         field.next(),
@@ -176,7 +178,8 @@ public final class RowCodec {
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null,
                         sharingField.hasNext() ? parseUnit(sharingField.next()) : null,
                         sharingField.hasNext() ? sharingField.next() : null,
-                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseHome) : null),
+                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseHome) : null,
+                        flags.contains(ResultFlag.INELIGIBLE) ? Boolean.TRUE : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),
@@ -185,9 +188,9 @@ public final class RowCodec {
                 Integer.parseInt(field.next()),
                 parseList(field.next(), Integer::valueOf),
                 field.next(),
-                parseFlags(field.next()),
-                Integer.parseInt(field.next()),
-                field.next(),
+                flags,
+                Integer.parseInt(fields.get(FLAGS_INDEX + 1)),
+                fields.get(FLAGS_INDEX + 2),
                 isVersion1 ? null : new RampShed(Long.parseLong(addedField.next()), Long.parseLong(addedField.next())));
     }
 

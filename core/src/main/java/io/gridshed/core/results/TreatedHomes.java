@@ -67,7 +67,8 @@ final class TreatedHomes {
                 String homeId = enrollment.record().getHomeId();
                 if (isTreated(homeId, control, deviceIndex)) {
                     int homeIndex = homeIds.findIndex(homeId);
-                    if (!enrollment.record().getProgram().equals(firstPrograms.get(homeIndex))) {
+                    if (!enrollment.record().getProgram().equals(firstPrograms.get(homeIndex))
+                            || roster.getIneligibleDevices().contains(firstDevices.getInt(homeIndex))) {
                         otherProgramsByDevice.put(firstDevices.getInt(homeIndex), enrollment.toOtherHome());
                     }
                 }
@@ -75,7 +76,7 @@ final class TreatedHomes {
         });
     }
 
-    /** Returns the further programs of the homes whose first treated device is {@code deviceIndex}, from their devices without a row. */
+    /** Returns the programs that devices without a row add to the credits of the homes whose first treated device is {@code deviceIndex}. */
     Collection<OtherHome> listOtherPrograms(int deviceIndex) {
         return otherProgramsByDevice.get(deviceIndex);
     }

@@ -135,6 +135,9 @@ final class PageVerifier {
         if (participant.hasSharedMeter()) {
             device.flags.add(ResultFlag.SEVERAL_REGIONS);
         }
+        if (!participant.earnsCredits()) {
+            device.flags.add(ResultFlag.INELIGIBLE);
+        }
         if (participant.hasRuntimeMetering()) {
             device.flags.add(ResultFlag.ESTIMATED_FROM_RUNTIME);
         }

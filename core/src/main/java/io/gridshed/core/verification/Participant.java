@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param unit the devices that were randomized together with this one; null if there is none, and before method version 4
  * @param program empty if the device has none; null before method version 4
  * @param otherHomes null before format version 4
+ * @param ineligible true if the row has {@link ResultFlag#INELIGIBLE}, and otherwise null
  */
 public record Participant(
         String deviceId,
@@ -38,7 +39,8 @@ public record Participant(
         @Nullable List<CurtailedSpan> curtailedSpans,
         @Nullable UnitSpan unit,
         @Nullable String program,
-        @Nullable List<OtherHome> otherHomes) {
+        @Nullable List<OtherHome> otherHomes,
+        @Nullable Boolean ineligible) {
     public static final String BATTERY_TYPE = "battery";
 
     /** The {@code deviceType} and {@code metering} of a home, which has the identifier and index of its first device. */
@@ -71,7 +73,8 @@ public record Participant(
                 List.of(),
                 /* unit= */ null,
                 /* program= */ "",
-                List.of());
+                List.of(),
+                /* ineligible= */ null);
     }
 
     /** Describes a member of a market resource, or a sum of members. It is credited whichever its arm. */
@@ -93,7 +96,8 @@ public record Participant(
                 List.of(),
                 /* unit= */ null,
                 /* program= */ "",
-                List.of());
+                List.of(),
+                /* ineligible= */ null);
     }
 
     public Participant withUnit(@Nullable UnitSpan newUnit) {
@@ -113,7 +117,8 @@ public record Participant(
                 curtailedSpans,
                 newUnit,
                 program,
-                otherHomes);
+                otherHomes,
+                ineligible);
     }
 
     public Participant withMetering(String newMetering) {
@@ -133,7 +138,8 @@ public record Participant(
                 curtailedSpans,
                 unit,
                 program,
-                otherHomes);
+                otherHomes,
+                ineligible);
     }
 
     public Participant withOtherHomes(List<OtherHome> newOtherHomes) {
@@ -153,11 +159,16 @@ public record Participant(
                 curtailedSpans,
                 unit,
                 program,
-                newOtherHomes);
+                newOtherHomes,
+                ineligible);
     }
 
     public List<OtherHome> resolveOtherHomes() {
         return otherHomes == null ? List.of() : otherHomes;
+    }
+
+    public boolean earnsCredits() {
+        return !Boolean.TRUE.equals(ineligible);
     }
 
     public boolean hasContradictedMeters() {

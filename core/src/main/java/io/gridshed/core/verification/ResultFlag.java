@@ -43,7 +43,12 @@ public enum ResultFlag {
     /** Several regions had devices of the home, so its revenue meter is treated as missing. Payments use its device meters. */
     SEVERAL_REGIONS,
     /** The device had not confirmed its release at the window's end, and is verified until it did or its lease ended. */
-    OVERRUN;
+    OVERRUN,
+    /**
+     * The device was selected in advance, but was offline, restricted or out of scope from the start on, and its readings show that it never
+     * received the command. Its shed counts, but earns its treated homes no credit.
+     */
+    INELIGIBLE;
 
     private final String externalName = EnumNames.formatConstant(this);
 

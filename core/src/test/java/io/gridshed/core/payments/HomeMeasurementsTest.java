@@ -137,7 +137,8 @@ class HomeMeasurementsTest {
                 List.of(),
                 /* unit= */ null,
                 PROGRAM,
-                otherHomes);
+                otherHomes,
+                /* ineligible= */ null);
         return new ResultRow(
                 home,
                 BaselineMethod.CONTROL_GROUP,

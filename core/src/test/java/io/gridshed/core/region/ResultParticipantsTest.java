@@ -641,7 +641,8 @@ class ResultParticipantsTest {
                 /* curtailedSpans= */ null,
                 /* unit= */ null,
                 /* program= */ null,
-                /* otherHomes= */ null);
+                /* otherHomes= */ null,
+                /* ineligible= */ null);
         for (int count = 0; count < 2; count++) {
             var row = new ResultRow(
                     participant,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.core.center.PaymentLedger;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.payments.EventEntitlements;
@@ -14,6 +15,7 @@ import io.gridshed.core.payments.proto.LedgerLine;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.EventParticipants;
@@ -32,11 +34,13 @@ import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -53,6 +57,10 @@ class UnconfirmedCommandCreditTest {
     private int reportedCurtailedSeconds;
     private int shedWhPerMinute;
     private int rampInMinutes;
+    private long commandIndex;
+
+    /** Returns the applied index of a reading by its offset from the start. 0 is a reading without a status. */
+    private IntToLongFunction getAppliedIndex = _ -> 0;
 
     @Test
     @ExpectedToFail(
@@ -124,13 +132,99 @@ class UnconfirmedCommandCreditTest {
         assertThat(computeCents("h1", source)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void paysNoCreditIfTheReadingsShowThatTheCommandNeverArrived(int rampMinutes) {
+        rampInMinutes = rampMinutes;
+        runEventWithOfflineDevices(2, 3);
+        getAppliedIndex = _ -> commandIndex - 1;
+
+        assertThat(computeCents("h0", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void paysTheCreditIfTheCommandNeverArrivedButADeviceOfTheHomeIsOnline(int offlineDeviceIndex) {
+        runEventWithOfflineDevices(offlineDeviceIndex);
+        getAppliedIndex = _ -> commandIndex - 1;
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+    }
+
+    /** The offsets are the first of the ramp-in, and the first and last of the window. */
+    @ParameterizedTest
+    @ValueSource(ints = {-10, 0, 9})
+    void paysTheCreditUnlessEveryReadingHasAnOlderIndex(int exceptionOffset) {
+        rampInMinutes = 10;
+        runEventWithOfflineDevices(2, 3);
+
+        for (long index : new long[] {0, commandIndex, commandIndex + 1, ReadingMarkers.ESTIMATE_INDEX}) {
+            getAppliedIndex = offset -> offset == exceptionOffset ? index : commandIndex - 1;
+            assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+        }
+    }
+
+    @Test
+    void paysTheCreditIfAReadingWithAnOlderIndexReportsACurtailment() {
+        runEventWithOfflineDevices(2, 3);
+        getAppliedIndex = _ -> commandIndex - 1;
+        reportedCurtailedSeconds = 1;
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+    }
+
+    @Test
+    void paysTheCreditOfEquipmentWhoseConnectorReportsAnOlderIndex() {
+        region.enrollDevices(List.of(RegionFixture.createDevice(2)
+                .setExpiryEnforcer(ExpiryEnforcer.EQUIPMENT.ordinal())
+                .build()));
+        runEventWithOfflineDevices(2, 3);
+        getAppliedIndex = _ -> commandIndex - 1;
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+    }
+
+    @Test
+    void paysAThermostatThatOnlyPrecooledBeforeItWentOffline() {
+        selectDevices(/* precoolMinutes= */ 20);
+        region.advanceTo(toMillis(5));
+        markOffline(0, 1);
+        IntStream.rangeClosed(6, 40).forEach(minute -> region.advanceTo(toMillis(minute)));
+
+        getAppliedIndex = _ -> commandIndex;
+        assertThat(computeCents("h0", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+        getAppliedIndex = offset -> offset < 0 ? 0 : commandIndex - 1;
+        assertThat(computeCents("h0", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
+        getAppliedIndex = _ -> commandIndex - 1;
+        assertThat(computeCents("h0", MeterSource.DEVICES)).isZero();
+    }
+
+    /** The resident opts in again while the device is offline. The log equals that of a device that stays opted out. */
+    @Test
+    void paysADeviceThatObeysAfterALoggedOptOut() {
+        selectDevices(/* precoolMinutes= */ 0);
+        region.advanceTo(toMillis(29));
+        region.reportOptOut(2, 1, /* isOptedOut= */ true);
+        region.reportOptOut(3, 1, /* isOptedOut= */ true);
+        region.advanceTo(toMillis(31));
+        getAppliedIndex = _ -> commandIndex;
+        shedWhPerMinute = 60;
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(600 + EVENT_CENTS + SEASON_CENTS);
+    }
+
     private void runEventWithOfflineDevices(int... deviceIndexes) {
         selectDevices(/* precoolMinutes= */ 0);
+        markOffline(deviceIndexes);
+        IntStream.rangeClosed(1, 40).forEach(minute -> region.advanceTo(toMillis(minute)));
+    }
+
+    private void markOffline(int... deviceIndexes) {
         RoaringBitmap offline = RoaringBitmap.bitmapOf(deviceIndexes);
         region.applyEntry(entry -> entry.getPresenceBuilder()
                 .setReportingDevices(Bitmaps.encodeBitmap(
                         RoaringBitmap.andNot(RoaringBitmap.bitmapOfRange(0, DEVICE_COUNT), offline))));
-        IntStream.rangeClosed(1, 40).forEach(minute -> region.advanceTo(toMillis(minute)));
     }
 
     private void selectDevices(int precoolMinutes) {
@@ -143,6 +237,7 @@ class UnconfirmedCommandCreditTest {
         region.applyRound(region.planRound("A", RoaringBitmap.bitmapOf(0, 2), new RoaringBitmap())
                 .setDesign(design)
                 .setNotBeforeMillis(toMillis(30 - rampInMinutes)));
+        commandIndex = region.state.getAppliedIndex();
     }
 
     /** One Wh earns one cent. */
@@ -202,9 +297,11 @@ class UnconfirmedCommandCreditTest {
 
     private ReadingBlock loadStatuses(int firstIndex, int endIndex, IntervalRange intervals) {
         var block = new ReadingBlock(
-                new ReadingQuery(0, firstIndex, endIndex, 0, intervals.countIntervals() * 60_000L), 60);
+                new ReadingQuery(0, firstIndex, endIndex, 0, intervals.countIntervals() * 60_000L).withAppliedIndexes(),
+                60);
         for (int column = 0; column < intervals.countIntervals(); column++) {
-            block.addReading(2, column, 0, reportedCurtailedSeconds, /* isImpossible= */ false);
+            block.recordIndexes(firstIndex, column, 1, getAppliedIndex.applyAsLong(intervals.start() + column), 1);
+            block.addReading(firstIndex, column, 0, reportedCurtailedSeconds, /* isImpossible= */ false);
         }
         return block;
     }

@@ -97,7 +97,8 @@ class LongRowTest {
                 List.of(),
                 null,
                 "",
-                List.of());
+                List.of(),
+                /* ineligible= */ null);
 
         InMemoryResult result = InMemoryResult.computeResult(
                 PARAMETERS,
