@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The event starts on a Friday at 16:00, and an interval has 15 minutes. */
 class MarketBaselineTest {
@@ -43,22 +44,80 @@ class MarketBaselineTest {
     @EnumSource(names = {"CAISO", "ERCOT"})
     void takesTheAdjustmentRatioFromAllGroups(Market market) {
         List<DeviceReadings> series = IntStream.range(0, 20)
-                .mapToObj(index -> createReadings(index, 1, offset -> {
-                    int daysAgo = -Math.floorDiv(offset + 64, DAY_INTERVAL_COUNT);
-                    int clockOffset = offset + daysAgo * DAY_INTERVAL_COUNT;
-                    if (index == 0 && offset == -2 * DAY_INTERVAL_COUNT) {
-                        return MISSING_WH;
-                    }
-                    if (clockOffset >= 0 && clockOffset < 4 && daysAgo > 0) {
-                        return 751;
-                    }
-                    return clockOffset >= -12 && clockOffset < -4 && daysAgo == index ? 1800 : 1;
-                }))
+                .mapToObj(index -> createReadings(
+                        index,
+                        1,
+                        offset -> index == 0 && offset == -2 * DAY_INTERVAL_COUNT
+                                ? MISSING_WH
+                                : computeChargerWh(index, offset)))
                 .toList();
 
         assertThat(computeHours(market, FIRST_HOUR, createMembers(20, /* isBattery= */ false), series))
                 .extracting(Hour::performanceWh)
                 .containsExactly(20 * 4 * 750L);
+    }
+
+    /** The same chargers, but all except the one that charges on the event day lack a reading of the adjustment period. */
+    @Test
+    @ExpectedToFail(
+            value = "The ratio is that of the members that have the adjustment period",
+            withExceptions = AssertionError.class)
+    void takesNoUnboundedRatioFromASingleMember() {
+        List<DeviceReadings> series = IntStream.range(0, 20)
+                .mapToObj(index -> createReadings(
+                        index, 1, offset -> index > 0 && offset == -8 ? MISSING_WH : computeChargerWh(index, offset)))
+                .toList();
+
+        assertThat(computeHours(Market.ERCOT, FIRST_HOUR, createMembers(20, /* isBattery= */ false), series))
+                .extracting(Hour::performanceWh)
+                .containsExactly(20 * 4 * 750L);
+    }
+
+    /** Nobody sheds. On each weekday another member uses 100 Wh more per interval, and each lacks a reading of another day. */
+    @Test
+    @ExpectedToFail(value = "Each group selects its own highest days", withExceptions = AssertionError.class)
+    void selectsNoHigherDaysForSmallGroups() {
+        List<Integer> weekdaysAgo = List.of(1, 2, 3, 4, 7, 8);
+        List<DeviceReadings> series = IntStream.range(0, 6)
+                .mapToObj(index -> createReadings(index, 1, offset -> {
+                    int daysAgo = -Math.floorDiv(offset + 64, DAY_INTERVAL_COUNT);
+                    int clockOffset = offset + daysAgo * DAY_INTERVAL_COUNT;
+                    if (clockOffset == 0 && daysAgo == weekdaysAgo.get((index + 1) % 6)) {
+                        return MISSING_WH;
+                    }
+                    boolean isHigh = daysAgo == weekdaysAgo.get(index) || (daysAgo == 0 && index == 0);
+                    return clockOffset >= 0 && isHigh ? 600 : 500;
+                }))
+                .toList();
+
+        // The mean of each member's five days alone would give 6 * 4 * 20 - 400 Wh.
+        assertThat(computeHours(Market.PJM, FIRST_HOUR, createMembers(6, /* isBattery= */ false), series))
+                .singleElement()
+                .satisfies(hour -> assertThat(hour.performanceWh()).isBetween(0L, 80L));
+    }
+
+    /** The first member's history has no weekend. */
+    @ParameterizedTest
+    @EnumSource
+    void countsAMemberOnlyOnTheDatesWithABaseline(Market market) {
+        List<Participant> members = IntStream.range(0, 2)
+                .mapToObj(index -> Participant.createMarketMeter(
+                        index, /* isBattery= */ false, List.of(new IntervalRange(4, 96)), List.of()))
+                .toList();
+        DeviceReadings weekdays = createReadings(
+                0,
+                1,
+                offset -> offset < 0 && computeWeeklyLoadWh(offset) == 750 ? MISSING_WH : computeWeeklyLoadWh(offset));
+
+        SummedLoad load = computeLoad(
+                market,
+                TWO_DAYS,
+                members,
+                List.of(weekdays, createReadings(1, 1, MarketBaselineTest::computeWeeklyLoadWh)));
+
+        assertThat(load.intervals().shedWh().subList(96, 100)).containsOnly(150L);
+        assertThat(load.intervals().deviceCounts().subList(0, 4)).containsOnly(2L);
+        assertThat(load.intervals().deviceCounts().subList(96, 100)).containsOnly(1L);
     }
 
     @ParameterizedTest
@@ -110,6 +169,15 @@ class MarketBaselineTest {
                 .containsExactly(tuple(500L, new BigDecimal("1.000")), tuple(500L, new BigDecimal("1.000")));
     }
 
+    private static int computeChargerWh(int index, int offset) {
+        int daysAgo = -Math.floorDiv(offset + 64, DAY_INTERVAL_COUNT);
+        int clockOffset = offset + daysAgo * DAY_INTERVAL_COUNT;
+        if (clockOffset >= 0 && clockOffset < 4 && daysAgo > 0) {
+            return 751;
+        }
+        return clockOffset >= -12 && clockOffset < -4 && daysAgo == index ? 1800 : 1;
+    }
+
     /** The load is 500 Wh on weekdays and 750 on weekends, and 10% higher on the event's Saturday. The event sheds 150. */
     private static int computeWeeklyLoadWh(int offset) {
         int day = Math.floorDiv(offset + 64, DAY_INTERVAL_COUNT);
@@ -126,8 +194,24 @@ class MarketBaselineTest {
     /** The commitment is 1 kW. */
     private static List<Hour> computeHours(
             Market market, List<IntervalRange> occurrences, List<Participant> members, List<DeviceReadings> series) {
+        SummedLoad load = computeLoad(market, occurrences, members, series);
+        return HourlyPerformance.computeHours(
+                new MarketResource(
+                        "R1",
+                        null,
+                        market,
+                        null,
+                        load.parameters().method(),
+                        BigDecimal.ONE,
+                        new BigDecimal("0.001"),
+                        null),
+                List.of(load));
+    }
+
+    private static SummedLoad computeLoad(
+            Market market, List<IntervalRange> occurrences, List<Participant> members, List<DeviceReadings> series) {
         VerificationParameters parameters = createParameters(market, occurrences);
-        SummedLoad load = SummedLoad.computeLoad(
+        return SummedLoad.computeLoad(
                 parameters,
                 occurrences.stream()
                         .map(range -> new DispatchedPeriod(
@@ -138,10 +222,6 @@ class MarketBaselineTest {
                 String::valueOf,
                 new InMemoryReadings(series),
                 /* floorsExports= */ false);
-        return HourlyPerformance.computeHours(
-                new MarketResource(
-                        "R1", null, market, null, parameters.method(), BigDecimal.ONE, new BigDecimal("0.001"), null),
-                List.of(load));
     }
 
     private static VerificationParameters createParameters(Market market, List<IntervalRange> occurrences) {

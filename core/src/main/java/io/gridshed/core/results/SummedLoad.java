@@ -80,9 +80,17 @@ public record SummedLoad(
         List<MeterGroup> groups = groupMembers(parameters, members, loader);
         while (true) {
             var readings = new GroupReadings(groups, parameters.countWindowIntervals(), loader, floorsExports);
-            InMemoryResult result = measureGroups(parameters, dispatchedPeriods, groups, readings);
+            var verifier =
+                    new Verifier(parameters, new ResourceSums(sumDispatchedMillis(parameters, dispatchedPeriods)));
+            InMemoryResult result = measureGroups(parameters, verifier, groups, readings);
             if (readings.getOverflowedGroups().isEmpty()) {
-                return summarizeGroups(parameters, dispatchedPeriods, groups, result, getMemberId);
+                return summarizeGroups(
+                        parameters,
+                        dispatchedPeriods,
+                        groups,
+                        result,
+                        getMemberId,
+                        countMeasuredMembers(parameters, verifier, groups, result, readings));
             }
             List<MeterGroup> smallerGroups = new ArrayList<>();
             for (int index = 0; index < groups.size(); index++) {
@@ -111,14 +119,10 @@ public record SummedLoad(
     }
 
     private static InMemoryResult measureGroups(
-            VerificationParameters parameters,
-            List<DispatchedPeriod> dispatchedPeriods,
-            List<MeterGroup> groups,
-            ReadingLoader readings) {
+            VerificationParameters parameters, Verifier verifier, List<MeterGroup> groups, ReadingLoader readings) {
         List<Participant> meters = IntStream.range(0, groups.size())
                 .mapToObj(index -> groups.get(index).shape().createMeter(index))
                 .toList();
-        var verifier = new Verifier(parameters, new ResourceSums(sumDispatchedMillis(parameters, dispatchedPeriods)));
         // A sum does not show that its members are faulty, but their shape does.
         List<Participant> usableMeters = meters.stream()
                 .filter(meter ->
@@ -143,21 +147,45 @@ public record SummedLoad(
                 .toArray();
     }
 
+    /** Returns, by offset, the number of members that have a usable reading and a baseline. */
+    private static long[] countMeasuredMembers(
+            VerificationParameters parameters,
+            Verifier verifier,
+            List<MeterGroup> groups,
+            InMemoryResult result,
+            ReadingLoader readings) {
+        long[] deviceCounts = new long[parameters.countWindowIntervals()];
+        for (ResultRow row : result.rows()) {
+            if (row.countMeasuredIntervals(parameters) <= 0) {
+                continue;
+            }
+            Participant meter = row.participant();
+            MeterGroup group = groups.get(meter.deviceIndex());
+            IntStream offsets = group.shape().usableOffsets().stream();
+            // Each date has its own baseline, and the row does not say which date lacks one.
+            if (group.shape().eligibleDays().size() > 1 && row.missingIntervalCount() > 0) {
+                List<@Nullable Double> baselineWh = verifier.createExplainer(List.of(meter), readings, List.of())
+                        .apply(meter)
+                        .baselineWh();
+                offsets = offsets.filter(offset -> baselineWh.get(offset) != null);
+            }
+            offsets.forEach(offset -> deviceCounts[offset] += group.devices().getCardinality());
+        }
+        return deviceCounts;
+    }
+
     private static SummedLoad summarizeGroups(
             VerificationParameters parameters,
             List<DispatchedPeriod> dispatchedPeriods,
             List<MeterGroup> groups,
             InMemoryResult result,
-            IntFunction<String> getMemberId) {
-        long[] deviceCounts = new long[parameters.countWindowIntervals()];
+            IntFunction<String> getMemberId,
+            long[] deviceCounts) {
         List<GroupResult> groupResults = new ArrayList<>();
         for (ResultRow row : result.rows()) {
             MeterGroup group = groups.get(row.participant().deviceIndex());
             int deviceCount = group.devices().getCardinality();
             boolean isMeasured = row.countMeasuredIntervals(parameters) > 0;
-            if (isMeasured) {
-                group.shape().usableOffsets().stream().forEach(offset -> deviceCounts[offset] += deviceCount);
-            }
             Hasher membersHash = Hashing.sha256().newHasher();
             group.devices().stream()
                     .mapToObj(getMemberId)
