@@ -48,10 +48,10 @@ Only finding 3 was new.
    Only curtailed devices kept their earlier record, so 510 rows named the new home, and the ledger paid it. 8f58116f fixes that.
 2. **A home with devices in two regions is credited twice from its meter.** Each region gives it a premises row for the whole meter, and the ledger adds them.
    156 homes that both regions treated averaged 43.3 Wh; other treated homes with the same readings, 25.8 Wh. This is [fixed](premises-meters.md#homes-in-several-regions).
-   That event's total was 82.6 kWh (80.4 to 84.7) for a true 88.4. The test's homes shed the same for one treated device as for two, which may explain this; it is not traced.
+   That event's total was 82.6 kWh (80.4 to 84.7) for a true 88.4. The cause was [treated homes among the other region's controls](bugs/two-region-homes-lower-premises-total.md).
 3. **After that fix, a change of home during an event can put a home's rows in both arms:** 10 of the 108 affected homes with several rows, and none of 963 others.
    Probably a later round draws the device with its new home, while its row names the old one. The cause was [another](home-arms.md#changes-of-home), and is fixed.
-4. Not a violation: an event has one source at a time, so a correction does not reach the programs of the other source until the source changes back. Every run lists that as an omission.
+4. Not a violation: an event has one source at a time, so a correction does not reach the programs of the other source until the source changes back. Every run lists that as an omission. [A fix failed](bugs/correction-reaches-one-source.md).
 5. Not traced: with 238 treated homes of identical shed and almost no noise, the 95% interval was ±37%, and it widened with the shed.
 
 ## Review of changed checks

@@ -20,6 +20,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Device d0 obeys event A of an earlier release until minute 8. No result of that release has its readings. */
@@ -52,6 +53,19 @@ class RestatedCreditTest {
         assertThat(listCreditedMinutes("A", marker)).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
         // Such a reading only waits here for its owner.
         assertThat(listCreditedMinutes("A", commandIndex)).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a status shows that the device missed the emergency",
+            withExceptions = AssertionError.class)
+    void creditsTheIntervalsAfterAMissedEmergencyWithoutStatuses() throws IOException {
+        startFirstEvent(4);
+        startEvent("B", 3, 5, 9);
+        advanceTo(5);
+        advanceTo(10);
+
+        assertThat(listCreditedMinutes("A", /* appliedIndex= */ 0)).containsExactly(0, 1, 2, 5, 6, 7);
     }
 
     private long startFirstEvent(int formatVersion) throws IOException {

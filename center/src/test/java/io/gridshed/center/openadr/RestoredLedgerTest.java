@@ -9,9 +9,11 @@ import io.gridshed.client.payments.PaymentRunRequest;
 import io.gridshed.core.center.CenterState;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoredLedgerTest {
     @ParameterizedTest
@@ -33,6 +35,23 @@ class RestoredLedgerTest {
                             .getRun(nextNumber)
                             .getFollowsLostRuns())
                     .isEqualTo(isOldCopy);
+        }
+    }
+
+    /** The surviving region has no copy of the run's decision, as if it had been cut off. */
+    @Test
+    @ExpectedToFail(value = "No surviving copy shows the run", withExceptions = AssertionError.class)
+    void needsAReconciliationIfNoSurvivingRegionKnowsALostRun(@TempDir Path directory) throws IOException {
+        try (var center = new TestCenter(directory, "client_name: gridshed")) {
+            Path oldCopy = center.captureSnapshot();
+            long firstNumber = startRun(center, "first");
+            waitUntil().until(() -> !center.region.decisionCopies.isEmpty());
+            center.stopAfterDeliveries();
+            center.region.decisionCopies.clear();
+
+            center.restoreBackup(oldCopy);
+
+            assertThat(startRun(center, "next")).isGreaterThan(firstNumber);
         }
     }
 

@@ -66,6 +66,29 @@ class KeptSeasonCreditsTest {
         assertThat(payRun()).containsExactly(",b,default,1500");
     }
 
+    /** The lost event was on day 2. */
+    @Test
+    @ExpectedToFail(value = "The export does not say when a lost event started", withExceptions = AssertionError.class)
+    void appliesNoRateThatStartsAfterTheLostEventToAKeptCredit() throws IOException {
+        reconcileRun(",b,default,2600\n");
+        center.setRate("default", 4, "0", "1", "40");
+
+        assertThat(payRun()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A kept credit stays in the season in which it was booked",
+            withExceptions = AssertionError.class)
+    void movesAKeptCreditToABackdatedSeason() throws IOException {
+        reconcileRun(",b,default,2600\n");
+        center.payments.putRate(
+                LedgerFixture.createCaller(),
+                new ProgramRate("default", LedgerFixture.getDay(0), null, null, null, "renamed", null));
+
+        assertThat(payEvent("E2", 10)).contains(",a,default,100", ",b,default,100");
+    }
+
     @Test
     void appliesNoRateThatStartsAfterTheLostRunsToAKeptCredit() throws IOException {
         reconcileRun(",b,default,2600\n");

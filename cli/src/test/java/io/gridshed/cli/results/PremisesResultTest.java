@@ -174,6 +174,19 @@ class PremisesResultTest extends OneRegionFixture {
         assertThat(getTotals("E2").shedWh()).isEqualTo(500 + 300);
     }
 
+    /** The devices' meters show 1,200 of the 2,000 Wh that the home's meter shows. */
+    @Test
+    @ExpectedToFail(value = "Each event takes its share of its own source", withExceptions = AssertionError.class)
+    void dividesAHomeBetweenEventsWithDifferentSources() {
+        north.startEvent("E2", Duration.ofHours(1), 50, List.of(2049));
+        finishEvent();
+        addHomeReadings();
+        runCommand("request", "E1");
+        runCommand("request", "E2", "--source", "premises");
+
+        assertThat(getTotals("E1").shedWh() + getTotals("E2").shedWh()).isEqualTo(2000);
+    }
+
     private void finishEvent() {
         north.advanceTime(Duration.ofHours(2));
         north.addReadings(CANDIDATES.stream()

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares sums of three 5-minute values with those that 44df8a5a stored, which have only their highest revision. */
 class RevisionOrderTest {
@@ -40,13 +41,22 @@ class RevisionOrderTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "An old sum looks like a row of a 15-minute meter", withExceptions = AssertionError.class)
+    void countsOrReportsAWholeRowThatIsNewerThanAPart() {
+        assertThat(isRepeated(STATUS, List.of(3, 1, 1), List.of(2, 2, 2), /* isSum= */ false))
+                .isFalse();
+    }
+
     private static boolean isRepeated(int storedStatus, List<Integer> stored, List<Integer> added) {
+        return isRepeated(storedStatus, stored, added, /* isSum= */ true);
+    }
+
+    private static boolean isRepeated(int storedStatus, List<Integer> stored, List<Integer> added, boolean isSum) {
         var register = RegisterValues.collectSeries(0, _ -> new SeriesValues(0, 1));
         register.net().addValue(0, sumWattHours(stored), storedStatus, computeRank(stored), 1);
         boolean isMixed = added.stream().distinct().count() > 1;
-        int status = isMixed
-                ? ValueStatus.markMixedRevisions(STATUS)
-                : ValueStatus.markOneRevision(STATUS, /* isSum= */ true);
+        int status = isMixed ? ValueStatus.markMixedRevisions(STATUS) : ValueStatus.markOneRevision(STATUS, isSum);
         List<PartRevision> parts = IntStream.range(0, isMixed ? 3 : 0)
                 .mapToObj(part -> new PartRevision(300 * part, 300 * part + 300, added.get(part)))
                 .toList();

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The pay of device 0 if it misses its release. It sheds 1 Wh per second while curtailed, and an interval is one minute. */
@@ -86,6 +87,63 @@ class OverrunPaymentTest {
     @CsvSource({"61, 460, 120", "180, 460, 120", "240, 460, 120", "300, 260, 220", "500, 260, 220"})
     void settlesALongRowInAGapOnlyIfTheDeviceMissedHalfOfIt(int confirmationSeconds, int rowWh, long expectedShedWh) {
         runEventWithAmendedGap(confirmationSeconds);
+
+        assertThat(computeShedWithLongRow(rowWh)).isEqualTo(expectedShedWh);
+    }
+
+    /** The start is postponed at second 120 to second 480, which the device confirms a minute late. */
+    @Test
+    void settlesNoLongRowInABrieflyMissedPostponement() {
+        postponeEvent(480);
+
+        assertThat(computeShedWithLongRow(460)).isEqualTo(120);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The manifest lists no occurrences of an event that has only one",
+            withExceptions = AssertionError.class)
+    void settlesNoLongRowInABrieflyMissedPostponementThatACancelEnds() {
+        postponeEvent(540);
+        region.advanceTo(toMillis(480));
+        region.deliverEvent(createSpec("A", 540, 600).setRevision(3).setIsCancelled(true));
+        confirmAndAdvance(481);
+
+        assertThat(computeShedWithLongRow(460)).isEqualTo(120);
+    }
+
+    private void postponeEvent(int startSeconds) {
+        startEvent(createSpec("A", 0, 600));
+        confirmAndAdvance(120);
+        region.deliverEvent(createSpec("A", startSeconds, 600).setRevision(2));
+        region.advanceTo(toMillis(180));
+        confirmAndAdvance(181);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shared row is settled, so that its shares sum to one",
+            withExceptions = AssertionError.class)
+    void settlesNoLongRowInABrieflyMissedGapThatAnotherEventShares() {
+        startEvent(createSpec("A", 0, 600));
+        confirmAndAdvance(60);
+        region.deliverEvent(createSpecWithGap().setRevision(2));
+        for (int seconds = 61; seconds <= 600; seconds++) {
+            region.advanceTo(toMillis(seconds));
+            region.deliverEvent(createSpecWithGap().setRevision(2));
+            if (seconds == 420) {
+                startEvent(createSpec("B", 420, 480).setPriority(9));
+            }
+            if (seconds >= 180) {
+                region.confirmStates(0);
+            }
+        }
+
+        assertThat(computeShedWithLongRow(460)).isEqualTo(120);
+    }
+
+    /** The device sheds 120 Wh until second 120, and has one row with {@code rowWh} from then to second 480. */
+    private long computeShedWithLongRow(int rowWh) {
         var readings = new DeviceReadings.Builder();
         for (int minute = -60; minute < 60; minute++) {
             if (minute == 2) {
@@ -101,7 +159,7 @@ class OverrunPaymentTest {
                 region.listParticipants("A", BaselineMethod.CONTROL_GROUP, 60),
                 new InMemoryReadings(List.of(readings.buildReadings(0))));
 
-        assertThat(result.rows().getFirst().shedWh()).isEqualTo(expectedShedWh);
+        return result.rows().getFirst().shedWh();
     }
 
     private void runEventWithAmendedGap(int confirmationSeconds) {

@@ -12,25 +12,14 @@ import io.gridshed.core.verification.Participant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResourceMembersTest {
     private final RegionFixture region = RegionFixture.createRegion(1, 1);
 
     @Test
     void dividesADeviceBetweenTheHomesInWhichItWasCurtailed() {
-        region.deliverEvent(RegionFixture.createSpec("A", 1)
-                .setStartMillis(toMillis(0))
-                .setEndMillis(toMillis(10))
-                .setRestoreWindowMillis(0));
-        region.addDevices("A", 0);
-        region.advanceTo(toMillis(3));
-        region.releaseDevices("A", 0);
-        region.confirmStates(0);
-        region.enrollDevices(
-                List.of(RegionFixture.createDevice(0).setHomeId("second").build()));
-        region.advanceTo(toMillis(4));
-        region.addDevices("A", 0);
-        region.advanceTo(toMillis(100));
+        runEventWithChangeOfHome();
 
         assertThat(listMeters("h0"))
                 .extracting(Participant::deviceIndex, Participant::excludedIntervals)
@@ -60,16 +49,72 @@ class ResourceMembersTest {
                 .noneMatch(range -> range.countIntervalsWithin(0, 10) > 0);
     }
 
+    @Test
+    @ExpectedToFail(value = "An excluded interval excludes its whole row", withExceptions = AssertionError.class)
+    void countsALongRowThatSpansAChangeOfHomeOnce() {
+        runEventWithChangeOfHome();
+
+        assertThat(Stream.of("h0", "second")
+                        .mapToDouble(homeId -> listMeters(homeId)
+                                .getFirst()
+                                .computeShare(0, 10)
+                                .computeFraction())
+                        .sum())
+                .isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a selection gives a member's interval to one event",
+            withExceptions = AssertionError.class)
+    void countsAnUnselectedMemberOnceInOverlappingEvents() {
+        for (String eventId : List.of("A", "B")) {
+            region.deliverEvent(RegionFixture.createSpec(eventId, 1)
+                    .setStartMillis(toMillis(0))
+                    .setEndMillis(toMillis(10)));
+            region.addDevices(eventId);
+        }
+        region.advanceTo(toMillis(100));
+
+        assertThat(Stream.of("A", "B")
+                        .mapToDouble(eventId -> listEventMeters(eventId, "h0")
+                                .getFirst()
+                                .computeShare(5, 6)
+                                .computeFraction())
+                        .sum())
+                .isLessThanOrEqualTo(1);
+    }
+
+    private void runEventWithChangeOfHome() {
+        region.deliverEvent(RegionFixture.createSpec("A", 1)
+                .setStartMillis(toMillis(0))
+                .setEndMillis(toMillis(10))
+                .setRestoreWindowMillis(0));
+        region.addDevices("A", 0);
+        region.advanceTo(toMillis(3));
+        region.releaseDevices("A", 0);
+        region.confirmStates(0);
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(0).setHomeId("second").build()));
+        region.advanceTo(toMillis(4));
+        region.addDevices("A", 0);
+        region.advanceTo(toMillis(100));
+    }
+
     private List<Participant> listMeters(String... homeIds) {
+        return listEventMeters("A", homeIds);
+    }
+
+    private List<Participant> listEventMeters(String eventId, String... homeIds) {
         var homes = new ResourceHomes();
         homes.addHomes(Stream.of(homeIds).map(ResourceHomes::hashHomeId).toList(), List.of());
         return new ResourceMembers(
-                        region.getEvent("A"),
+                        region.getEvent(eventId),
                         region.state.getEvents().stream()
-                                .filter(event -> !event.getEventId().equals("A"))
+                                .filter(event -> !event.getEventId().equals(eventId))
                                 .toList(),
                         region.state.getRegistry(),
-                        region.createParameters("A", BaselineMethod.PJM_4_OF_5, 60),
+                        region.createParameters(eventId, BaselineMethod.PJM_4_OF_5, 60),
                         List.of(),
                         _ -> List.of(),
                         homes)

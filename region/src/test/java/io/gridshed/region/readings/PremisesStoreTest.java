@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the premises store with a map, across interleaved, repeated and abandoned imports, snapshots and archiving. */
 class PremisesStoreTest {
@@ -180,6 +181,49 @@ class PremisesStoreTest {
                 .containsExactly("h0");
         assertThat(premises.findSharedHomes(List.of("h0"), index, GRID.getStartMillis(FIRST_INTERVAL), sharedMillis))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replaced meter looks like one whose readings are late",
+            withExceptions = AssertionError.class)
+    void measuresAHomeWhoseReplacedMeterHasNoEnd() throws IOException {
+        Replica replica = startReplica(null);
+        importReading(replica, "first", 0, 0, 500);
+
+        assertThat(importReading(replica, "second", 1, 1, 70)).isEqualTo(Map.of(0, 500, 1, 70));
+    }
+
+    @Test
+    void measuresAHomeWithASecondMeterOnlyOnceBothHaveReadings() throws IOException {
+        Replica replica = startReplica(null);
+        importReading(replica, "first", 0, 0, 500);
+
+        assertThat(importReading(replica, "second", 1, 1, 70)).isEqualTo(Map.of(0, 500));
+        assertThat(importReading(replica, "first", 0, 1, 500)).isEqualTo(Map.of(0, 500, 1, 570));
+    }
+
+    /** The meter is in home h0 from {@code periodOffset} on. Returns the home's energy by offset. */
+    private static Map<Integer, Integer> importReading(
+            Replica replica, String meterId, int periodOffset, int readingOffset, int wattHours) {
+        var batch = PremisesBatch.newBuilder().setImportId(meterId + readingOffset);
+        MeterReadings.Builder meter = batch.addMetersBuilder().setMeterId(meterId);
+        meter.getHomesBuilder()
+                .addPeriodsBuilder()
+                .setHomeId("h0")
+                .setStartMillis(GRID.getStartMillis(FIRST_INTERVAL + periodOffset))
+                .setEndMillis(Long.MAX_VALUE);
+        var chunk = new ReadingChunk.Builder(GRID.getIntervalSeconds());
+        chunk.tryAdd(
+                GRID.getStartMillis(FIRST_INTERVAL + readingOffset),
+                wattHours,
+                0,
+                0,
+                ValueStatus.createStatus(ValueStatus.ACTUAL, 0, 1));
+        meter.addChunksBuilder().setChunk(ByteString.copyFrom(chunk.build().getEncoded()));
+        replica.service.processBatch(batch.build(), /* isStored= */ true);
+        replica.service.appendCommit(createCommit(batch.getImportId(), 1).build());
+        return readHomes(replica, replica.log.readBarrier().join());
     }
 
     private static PremisesCommit.Builder createCommit(String importId, int batchCount) {
