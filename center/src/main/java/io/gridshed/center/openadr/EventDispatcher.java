@@ -85,6 +85,7 @@ record EventDispatcher(
                             && (planner.hasPayload() || !isOnlyForTelemetry(event, planner))) {
                         planner.checkFirstRevision(modifiedMillis);
                     }
+                    deriveRequestedEnd(link, base, program);
                     if (isNewDispatch(base, planner, program, modifiedMillis)) {
                         link.clearAnchorMillis();
                     }
@@ -233,16 +234,11 @@ record EventDispatcher(
         if (link.getIsCancelled() || isCancelledByOperator(base)) {
             return false;
         }
-        StepPlanner storedPlanner;
-        List<EventStep> storedSteps;
-        try {
-            Event stored = OpenAdrJson.parseDocument(Documents.readStoredDocument(base), Event.class);
-            storedPlanner = new StepPlanner(stored, program, settings);
-            storedSteps = storedPlanner.planSteps(anchorMillis, anchorMillis);
-        } catch (InvalidInputException _) {
-            // The program or its settings have changed, so the revisions are not comparable.
+        StepPlanner storedPlanner = findStoredPlanner(base, program).orElse(null);
+        if (storedPlanner == null) {
             return false;
         }
+        List<EventStep> storedSteps = storedPlanner.planSteps(anchorMillis, anchorMillis);
         List<EventStep> storedSheds = listShedSteps(storedSteps);
         if (storedSheds.isEmpty()) {
             return true;
@@ -250,8 +246,7 @@ record EventDispatcher(
         List<EventStep> steps = planner.planSteps(anchorMillis, anchorMillis);
         // A poll can see a revision long after it was written.
         long writtenMillis = Math.min(modifiedMillis, nowMillis);
-        if (writtenMillis < storedSteps.getLast().getEndMillis()
-                && !storedPlanner.shedsAfter(anchorMillis, writtenMillis)) {
+        if (storedSteps.getLast().getWatts() == 0 && !storedPlanner.shedsAfter(anchorMillis, writtenMillis)) {
             // A revision that repeats the past sheds, and at most appends remaining ones, edits that dispatch.
             List<EventStep> sheds = listShedSteps(steps);
             boolean isRepeated = Collections.indexOfSubList(sheds, storedSheds) == 0
@@ -283,6 +278,40 @@ record EventDispatcher(
                         });
     }
 
+    /** Returns nothing if the program or its settings have changed, so that the revision in {@code base} is no longer valid. */
+    private Optional<StepPlanner> findStoredPlanner(OpenAdrObject base, Program program) {
+        try {
+            Event stored = OpenAdrJson.parseDocument(Documents.readStoredDocument(base), Event.class);
+            var planner = new StepPlanner(stored, program, settings);
+            long anchorMillis = base.getLink().getAnchorMillis();
+            var _ = planner.planSteps(anchorMillis, anchorMillis);
+            return Optional.of(planner);
+        } catch (InvalidInputException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A link of version 5 lacks the requested end, without which an operator's earlier end would pass for it. */
+    private void deriveRequestedEnd(EventLink.Builder link, OpenAdrObject base, Program program) {
+        Optional<EventRecord> current = findEvent(base);
+        if (link.getRequestedEndMillis() != 0 || current.isEmpty()) {
+            return;
+        }
+        if (link.getOpenEndedStartMillis() != 0) {
+            link.setRequestedEndMillis(
+                    Math.max(link.getOpenEndedStartMillis(), current.get().getStartMillis())
+                            + settings.openEndedDuration().toMillis());
+        } else if (!base.getDocument().isEmpty()) {
+            long anchorMillis = link.getAnchorMillis();
+            findStoredPlanner(base, program)
+                    .filter(planner -> !planner.isRecurring(anchorMillis))
+                    .map(planner -> listShedSteps(planner.planSteps(anchorMillis, anchorMillis)))
+                    .filter(sheds -> !sheds.isEmpty())
+                    .ifPresent(
+                            sheds -> link.setRequestedEndMillis(sheds.getLast().getEndMillis()));
+        }
+    }
+
     private static List<EventStep> listShedSteps(List<EventStep> steps) {
         return steps.stream().filter(step -> step.getWatts() > 0).toList();
     }
@@ -290,12 +319,6 @@ record EventDispatcher(
     /** Stores the times on which the steps depend besides the document. An amendment moves neither, but restarts an open-ended shed that has ended. */
     private void setAnchors(
             EventLink.Builder link, StepPlanner planner, Optional<EventRecord> current, long modifiedMillis) {
-        if (link.getRequestedEndMillis() == 0 && link.getOpenEndedStartMillis() != 0) {
-            // A link of version 5 lacks this time, without which an operator's earlier end would pass for the bound.
-            current.ifPresent(
-                    event -> link.setRequestedEndMillis(Math.max(link.getOpenEndedStartMillis(), event.getStartMillis())
-                            + settings.openEndedDuration().toMillis()));
-        }
         if (!planner.hasPayload()) {
             return;
         }

@@ -124,6 +124,20 @@ class StandingDispatchTest {
         assertThat(getWatts(north)).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shedsTheWholeDispatchAfterAFinalIntervalOfZeroHasElapsed(boolean isPolledEvent) throws IOException {
+        startCenter(isPolledEvent);
+        publishDocument(createEventDocument(programId, NOW, 500, 0));
+        awaitShed(500);
+        advanceClock(25);
+
+        publishDocument(createEventDocument(programId, NOW, 600, 600, 600, 0));
+        awaitShed(600);
+        advanceClock(20);
+        awaitShed(600);
+    }
+
     @Test
     void keepsTheTimeOfNowInARevisionThatRepeatsThePastSheds() throws IOException {
         startCenter(/* isPolledEvent= */ false);

@@ -231,6 +231,29 @@ class StandingEventTest {
     void keepsAnOperatorsEndOfAnOpenEndedShedWhoseLinkHasNoRequestedEnd() {
         String id = createEvent(createOpenEndedDocument(500));
         center.services.events().amendEvent(OPERATOR, id, new AmendRequest(null, null, getTime(2), null, null, null));
+        clearRequestedEnd(id);
+        center.advanceMinutes(15);
+
+        assertThat(center.sendRequest("PUT", "/events/" + id, createOpenEndedDocument(600))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void keepsAnOperatorsEndThroughARevisionOfZeroIfTheLinkHasNoRequestedEnd() {
+        String id = createEvent(createEventDocument(programId, START, 500));
+        center.services.events().amendEvent(OPERATOR, id, new AmendRequest(null, null, getTime(2), null, null, null));
+        clearRequestedEnd(id);
+        center.advanceMinutes(4);
+        replaceEvent(id, createEventDocument(programId, NOW, 0));
+
+        assertThat(center.sendRequest("PUT", "/events/" + id, createEventDocument(programId, NOW, 500))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    /** Makes the link one of version 5. */
+    private void clearRequestedEnd(String id) {
         var store = new ObjectStore(center.replica);
         OpenAdrObject.Builder released = ObjectStore.createSuccessor(center.replica.readState(state ->
                 state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, id).orElseThrow()));
@@ -240,11 +263,6 @@ class StandingEventTest {
                 "amend_event",
                 ImmutableMap.of("id", id),
                 operation -> operation.getOpenadrChangeBuilder().setObject(released));
-        center.advanceMinutes(15);
-
-        assertThat(center.sendRequest("PUT", "/events/" + id, createOpenEndedDocument(600))
-                        .status())
-                .isEqualTo(409);
     }
 
     @Test
