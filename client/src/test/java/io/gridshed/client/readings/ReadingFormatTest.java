@@ -264,6 +264,41 @@ class ReadingFormatTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"100", "200", "300", "400", "500", "900"})
+    void readsANem12LineThatStartsWithAValueEqualToARecordType(String value) throws IOException {
+        for (int index = 0; index < 48; index++) {
+            String prefix = NEM12_SERIES + "300,20260701," + "1,".repeat(index);
+            String suffix = "1,".repeat(47 - index) + "A,,,20260702030000,\n900\n";
+            List<String> expected = readFile(ReadingFormat.NEM12, prefix + value + "," + suffix, "{}");
+
+            for (String text : List.of("\n" + value + ",", "\n" + value + ",\n", "\n" + value + "\n,")) {
+                assertThat(readFile(ReadingFormat.NEM12, prefix + text + suffix, "{}"))
+                        .as(prefix + text + suffix)
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "100,NEM12,202607020000,,",
+                "200,1234567890,E1,1,E1,N1,S1,WH,30,",
+                "300,20260702,1,A",
+                "400,1,48,A,,",
+                "500,A,S01,20260702030000,12",
+                "900"
+            })
+    void refusesANem12RecordThatLacksAnyNumberOfValues(String nextRecord) {
+        for (int count = 0; count < 48; count++) {
+            assertRefused(
+                    ReadingFormat.NEM12,
+                    NEM12_SERIES + "300,20260701," + "1,".repeat(count) + "\n" + nextRecord + "\n900\n",
+                    "is not a quality flag");
+        }
+    }
+
     @Test
     void keepsTheFieldsOfANem12LineOfOnlyCommas() throws IOException {
         String suffix = "A,,,20260702030000,";
