@@ -35,3 +35,5 @@ The region now rejects that row unless the same batch corrects the export too (`
 Ignoring a superseded export on every read would be simpler, but would change the audit of a published result. A plain import still ranks each direction by its own newest revision.
 
 That has a cost, which the next test found: a file with all imports before all exports is refused for such meters if the two are in different batches, as with 70,000 meters. It must be sorted by meter. We kept the refusal, since the wrong value was silent.
+
+[One invariant](channels-combine-wrongly.md) later replaced these rules, and [grouping by meter](large-correction-sorted-by-direction.md) removed that cost.

@@ -139,7 +139,7 @@ final class MeterEncoder {
             }
             if (!storedParts.isEmpty()) {
                 status = ValueStatus.markMixedRevisions(status);
-            } else if (revision > 0) {
+            } else {
                 status = ValueStatus.markOneRevision(status, /* isSum= */ !parts.isEmpty());
             }
             int remainder = wattHours;

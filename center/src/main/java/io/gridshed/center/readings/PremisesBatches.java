@@ -74,6 +74,11 @@ final class PremisesBatches implements Closeable {
         for (String region : regions) {
             RegionFile file = files.computeIfAbsent(
                     region, _ -> new RegionFile(closer.register(context.openTemporaryFile()), context));
+            // A region compares the channels of a meter within one batch.
+            if (meter.getChunksCount() > CHUNKS_PER_STEP
+                    && file.sizeBytes + meter.getSerializedSize() > MAX_BATCH_BYTES) {
+                file.writeBatch();
+            }
             for (List<SeriesChunk> chunks : meter.getChunksCount() == 0
                     ? List.of(meter.getChunksList())
                     : Lists.partition(meter.getChunksList(), CHUNKS_PER_STEP)) {

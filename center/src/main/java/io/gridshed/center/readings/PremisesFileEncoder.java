@@ -1,6 +1,7 @@
 package io.gridshed.center.readings;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.Outcome;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,7 +145,8 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 ? HeldSeries.NO_REVISION
                 : selectedRevision;
         hasWithdrawal |= quality == ValueStatus.MISSING && revision >= (isCorrection ? 0 : 1);
-        if (seconds >= gridSeconds) {
+        // A region checks the directions of a correction together, so they are grouped by meter as short values are.
+        if (seconds >= gridSeconds && !isCorrection) {
             holdValue(lineNumber, startSeconds, seconds, milliwattHours, quality, revision, List.of());
             return;
         }
@@ -176,19 +180,12 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     void finishFile() throws IOException {
         var summer = new ShortValueSummer(fileName, grid.getIntervalSeconds(), fileTotals);
         for (int index = 0; index < ShortValueFile.PARTITION_COUNT; index++) {
-            shortValues
-                    .readPartition(index)
-                    .forEach((series, values) -> summer.sumValues(values, (sum, parts) -> {
-                        selectSeries(series.meter(), series.seriesCode(), sum.revision());
-                        holdValue(
-                                sum.lineNumber(),
-                                sum.startSeconds(),
-                                sum.seconds(),
-                                sum.milliwattHours(),
-                                sum.quality(),
-                                sum.revision(),
-                                isCorrection ? List.of() : summer.listRevisions(sum, parts));
-                    }));
+            // The series of one meter are adjacent, and so in one group.
+            Multimaps.index(
+                            shortValues.readPartition(index).entrySet(),
+                            entry -> entry.getKey().meter())
+                    .values()
+                    .forEach(entry -> holdSeries(entry.getKey(), entry.getValue(), summer));
         }
         fileTotals.addTotals(encodeGroup(takeHeldSeries()));
         skippedRows.reportDailyMeters(fileTotals);
@@ -249,6 +246,28 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 + fileTotals.rejectedCount
                 + fileTotals.repeatedCount
                 + fileTotals.conflictCount;
+    }
+
+    private void holdSeries(ShortValueFile.SeriesKey series, List<ShortValue> values, ShortValueSummer summer) {
+        BiConsumer<ShortValue, List<PartRevision>> holder = (value, parts) -> {
+            selectSeries(series.meter(), series.seriesCode(), value.revision());
+            holdValue(
+                    value.lineNumber(),
+                    value.startSeconds(),
+                    value.seconds(),
+                    value.milliwattHours(),
+                    value.quality(),
+                    value.revision(),
+                    parts);
+        };
+        Predicate<ShortValue> isWhole = value -> value.seconds() >= grid.getIntervalSeconds();
+        values.stream().filter(isWhole).forEach(value -> holder.accept(value, List.of()));
+        values.removeIf(isWhole);
+        if (!values.isEmpty()) {
+            summer.sumValues(
+                    values,
+                    (sum, parts) -> holder.accept(sum, isCorrection ? List.of() : summer.listRevisions(sum, parts)));
+        }
     }
 
     private void holdValue(

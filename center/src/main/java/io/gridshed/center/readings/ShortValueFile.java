@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Groups a file's {@link ShortValue}s by series, in any order of rows and in bounded memory. The values are partitioned by a hash of their
+ * Groups a file's {@link ShortValue}s, and all values of a correction, by series, in any order of rows and in bounded memory. The values are partitioned by a hash of their
  * meter into blocks of one temporary file, and read back one partition at a time. Not thread-safe.
  */
 final class ShortValueFile implements Closeable {
@@ -62,7 +62,7 @@ final class ShortValueFile implements Closeable {
         Partition partition = partitions[Math.floorMod(HashCommon.mix(meter.id().hashCode()), PARTITION_COUNT)];
         if (++partition.valueCount > MAX_PARTITION_VALUE_COUNT) {
             throw new InvalidInputException(
-                    "%s, line %d: the file has too many values of short intervals; split it by meter or by day"
+                    "%s, line %d: the file has too many corrected values or values of short intervals; split it by meter or by day"
                             .formatted(fileName, value.lineNumber()));
         }
         CodedOutputStream encoder = partition.encoder;

@@ -79,7 +79,7 @@ abstract class ReadingFileCommand extends UploadCommand {
             out.println("The earlier value of a conflicting reading stays in effect; 'readings correct' replaces it."
                     + (premises == null
                             ? " Rows per channel need a direction column, and must be in one file."
-                            : " So does a higher revision."));
+                            : " So does a higher revision. An interval that is named as missing has no value."));
         }
         if (report.detail() != null) {
             out.println(report.detail());

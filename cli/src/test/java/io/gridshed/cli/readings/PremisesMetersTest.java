@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -563,9 +564,11 @@ class PremisesMetersTest {
             var output = cluster.runCli("readings import --json " + upload.options(), writeFile(upload.text()));
             assertThat(output.exitStatus())
                     .as("%s: %s%s", upload.options(), output.out(), output.err())
-                    .isZero();
+                    .isEqualTo(
+                            upload.hiddenCount() > 0 || upload.hidesValue() ? ExitStatus.FAILURE : ExitStatus.SUCCESS);
             JsonNode report = Mappers.JSON.readTree(output.out());
-            assertThat(Stream.of("counted_count", "repeated_count", "missing_count")
+            assertThat(report.get("conflict_count").asInt()).as("%s", report).isEqualTo(upload.hiddenCount());
+            assertThat(Stream.of("counted_count", "repeated_count", "conflict_count", "missing_count")
                             .mapToInt(name -> report.get(name).asInt())
                             .sum())
                     .as("%s: %s", upload.options(), report)
@@ -581,6 +584,85 @@ class PremisesMetersTest {
                             row.get("net_wh").asInt()));
             assertThat(stored).as(meterId).isNotEmpty().isEqualTo(files.computeNetWattHours(meterId));
         }
+    }
+
+    /** The second meter gets the same files, but its corrections have no empty cells. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void showsSumsOfWholeCellsAndChangesThemOnlyAsReported(int seed) throws IOException {
+        for (int index = 0; index < Integer.getInteger("premises.hourCount", 10); index++) {
+            String id = "hour-%d-%d".formatted(seed, index);
+            registerMeters("%s,%<s,a\n%<s-twin,%<s-twin,a".formatted(id));
+            var hour = new RevisedHour(1000L * seed + index, start);
+            for (int fileIndex = 0; fileIndex < RevisedHour.FILE_COUNT; fileIndex++) {
+                RevisedHour.Upload upload = hour.createUpload();
+                String command =
+                        upload.isCorrection() ? "readings correct --json --reason misread" : "readings import --json";
+                var output = cluster.runCli(
+                        command,
+                        writeFile(RevisedHour.HEADER + hour.formatRows(id, upload, /* hasEmptyCells= */ true)));
+                cluster.runCli(
+                        command,
+                        writeFile(RevisedHour.HEADER + hour.formatRows(id + "-twin", upload, !upload.isCorrection())));
+
+                JsonNode readings =
+                        cluster.runForJson("readings show --home " + id).get("readings");
+                hour.checkUpload(upload, Mappers.JSON.readTree(output.out()), readings);
+                assertThat(readings.findValues("net_wh").stream().map(JsonNode::asInt))
+                        .as("%s after %s", id, upload)
+                        .containsExactlyElementsOf(listNetValues(id + "-twin"));
+            }
+        }
+    }
+
+    /** Each file has rows of QUARTER,SECONDS,DIRECTION,WH,QUALITY,REVISION. The last one is sent by {@code action}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            erased    | 0,900,import,5,A,0;1,900,import,6,A,0                        | correct | 0,900,import,7,A,0;1,900,export,,A,0 | 0 | [7, 6]
+            revived   | 0,900,export,50,A,1;0,900,net,6,A,2                          | correct | 0,900,import,7,A,0;0,900,export,,A,0 | 1 | [6]
+            displaced | 0,900,import,,missing,1;0,900,export,,missing,1;0,900,net,6,A,2 | correct | 0,900,import,7,A,0                | 1 | [6]
+            unfilled  | 0,900,import,5,A,0                                           | correct | 1,900,import,,A,0;1,900,export,0,A,0 | 1 | [5]
+            divided   | 0,3600,import,4000,A,1;0,3600,export,0,A,1                   | correct | 1,900,import,100,A,0                 | 1 | [4000]
+            split     | 0,3600,import,4000,A,1;0,3600,export,0,A,1                   | import  | 1,900,import,100,A,2                 | 1 | []
+            hidden    | 0,900,import,4,A,1;0,900,export,,A,1                         | import  | 0,900,import,5,A,2                   | 1 | []
+            hiding    | 0,900,import,5,A,2                                           | import  | 0,900,import,4,A,1;0,900,export,,A,1 | 1 | []
+            """)
+    void combinesTheChannelsOfTwoFiles(
+            String name, String storedRows, String action, String rows, int exitStatus, String expectedValues)
+            throws IOException {
+        String id = "combined-" + name;
+        registerMeters("%s,%<s,a".formatted(id));
+        String prefix = RevisedHour.HEADER + id + ",@";
+        cluster.runForJson("readings import", writeFile(prefix + storedRows.replace(";", "\n" + id + ",@")));
+
+        var output = cluster.runCli(
+                "readings " + action + (action.equals("correct") ? " --reason misread" : ""),
+                writeFile(prefix + rows.replace(";", "\n" + id + ",@")));
+
+        assertThat(listNetValues(id)).hasToString(expectedValues);
+        assertThat(output.exitStatus()).as(output.out()).isEqualTo(exitStatus);
+    }
+
+    /** The file exceeds what the center groups at once. */
+    @Test
+    void correctsNetEnergyFromALargeFileWithAllImportsBeforeAllExports() throws IOException {
+        int meterCount = 50_000;
+        registerMeters(IntStream.range(0, meterCount)
+                .mapToObj("large-%d,large-%<d,a"::formatted)
+                .collect(Collectors.joining("\n")));
+        Function<String, String> createRows = values -> IntStream.range(0, meterCount)
+                .mapToObj(meter -> "large-" + meter + "," + start + ",900," + values + "\n")
+                .collect(Collectors.joining());
+        cluster.runForJson(
+                "readings import",
+                writeFile(RevisedHour.HEADER + createRows.apply("export,50,A,1") + createRows.apply("net,6,A,2")));
+
+        JsonNode report = cluster.runForJson(
+                "readings correct --reason misread",
+                writeFile(RevisedHour.HEADER + createRows.apply("import,9,A,0") + createRows.apply("export,2,A,0")));
+
+        assertThat(report.get("counted_count").asInt()).isEqualTo(2 * meterCount);
+        assertThat(listNetValues("large-0")).containsExactly(7);
     }
 
     static IntStream listSeeds() {

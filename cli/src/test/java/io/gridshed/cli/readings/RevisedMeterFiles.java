@@ -7,12 +7,14 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,14 +33,30 @@ final class RevisedMeterFiles {
     private final int seed;
     private final List<Block> blocks = new ArrayList<>();
 
-    /** @param readingCount the sum of the counted, repeated and missing readings that the report must have */
-    record Upload(String options, String text, int readingCount) {}
+    /**
+     * @param readingCount the sum of the counted, repeated, conflicted and missing readings that the report must have
+     * @param hiddenCount its new values that an earlier file's older gap in the other direction hides
+     * @param hidesValue whether one of its new gaps hides an earlier file's newer value of the other direction
+     */
+    record Upload(String options, String text, int readingCount, int hiddenCount, boolean hidesValue) {}
 
     /** One revision of a day of one channel. */
     private record Block(
             String meterId, boolean isExport, LocalDate day, int revision, int seconds, List<Integer> wattHours) {
         long getStartSeconds(int index) {
             return day.atStartOfDay(MARKET_OFFSET).toEpochSecond() + (long) index * seconds;
+        }
+
+        List<Object> getKey(boolean isExportKey) {
+            return List.of(meterId, day, isExportKey);
+        }
+
+        /** Counts the readings beside which {@code other} has a gap of an older revision. */
+        int countHiddenReadings(Block other) {
+            long valueCount = IntStream.range(0, wattHours.size())
+                    .filter(index -> wattHours.get(index) != MISSING && other.wattHours.get(index) == MISSING)
+                    .count();
+            return other.revision < revision ? (int) valueCount / Math.max(1, GRID_SECONDS / seconds) : 0;
         }
 
         Instant getRevisionTime() {
@@ -101,7 +119,7 @@ final class RevisedMeterFiles {
 
     List<Upload> createUploads() {
         Collections.shuffle(blocks, random);
-        List<Upload> uploads = new ArrayList<>();
+        List<Map.Entry<String, List<Block>>> files = new ArrayList<>();
         // A wide file has one length of intervals.
         blocks.stream()
                 .collect(Collectors.groupingBy(block -> {
@@ -109,8 +127,28 @@ final class RevisedMeterFiles {
                     return fileIndex
                             + (FORMATS.get(fileIndex % FORMATS.size()).equals("wide") ? 100 * block.seconds : 0);
                 }))
-                .forEach((key, part) -> uploads.add(createUpload(FORMATS.get(key % FORMATS.size()), part)));
-        Collections.shuffle(uploads, random);
+                .forEach((key, part) -> files.add(Map.entry(FORMATS.get(key % FORMATS.size()), part)));
+        Collections.shuffle(files, random);
+        Map<List<Object>, Block> newestBlocks = new HashMap<>();
+        List<Upload> uploads = new ArrayList<>();
+        for (Map.Entry<String, List<Block>> file : files) {
+            Map<List<Object>, Block> earlierBlocks = Map.copyOf(newestBlocks);
+            file.getValue()
+                    .forEach(block -> newestBlocks.merge(
+                            block.getKey(block.isExport),
+                            block,
+                            BinaryOperator.maxBy(Comparator.comparingInt(Block::revision))));
+            int hiddenCount = 0;
+            boolean hidesValue = false;
+            for (Block block : newestBlocks.values()) {
+                Block other = newestBlocks.get(block.getKey(!block.isExport));
+                if (!earlierBlocks.containsValue(block) && other != null && earlierBlocks.containsValue(other)) {
+                    hiddenCount += block.countHiddenReadings(other);
+                    hidesValue |= other.countHiddenReadings(block) > 0;
+                }
+            }
+            uploads.add(createUpload(file.getKey(), file.getValue(), hiddenCount, hidesValue));
+        }
         return uploads;
     }
 
@@ -130,7 +168,7 @@ final class RevisedMeterFiles {
         return values;
     }
 
-    private Upload createUpload(String format, List<Block> part) {
+    private Upload createUpload(String format, List<Block> part, int hiddenCount, boolean hidesValue) {
         List<String> records = new ArrayList<>();
         part.forEach(block -> records.addAll(formatRecords(format, block)));
         Collections.shuffle(records, random);
@@ -154,7 +192,9 @@ final class RevisedMeterFiles {
         return new Upload(
                 "--format " + format + (format.equals("wide") ? " --time-zone +10:00" : ""),
                 String.join("\n", header, String.join("\n", records), trailer) + "\n",
-                readingCount);
+                readingCount,
+                hiddenCount,
+                hidesValue);
     }
 
     private static List<String> formatRecords(String format, Block block) {

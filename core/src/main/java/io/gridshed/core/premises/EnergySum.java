@@ -42,10 +42,25 @@ public final class EnergySum {
         for (int offset = 0; offset < statuses.length; offset++) {
             if (register.isNetCounted(offset)) {
                 int value = net.wattHours[offset];
-                addValue(offset, Math.max(0, value), Math.max(0, -value), net.statuses[offset], net.ranks[offset]);
+                addValue(
+                        offset,
+                        Math.max(0, value),
+                        Math.max(0, -value),
+                        register.computeStatus(Channel.NET, offset),
+                        net.ranks[offset]);
             } else {
-                addValue(offset, imported.wattHours[offset], 0, imported.statuses[offset], imported.ranks[offset]);
-                addValue(offset, 0, exported.wattHours[offset], exported.statuses[offset], exported.ranks[offset]);
+                addValue(
+                        offset,
+                        imported.wattHours[offset],
+                        0,
+                        register.computeStatus(Channel.IMPORT, offset),
+                        imported.ranks[offset]);
+                addValue(
+                        offset,
+                        0,
+                        exported.wattHours[offset],
+                        register.computeStatus(Channel.EXPORT, offset),
+                        exported.ranks[offset]);
             }
         }
     }

@@ -1,14 +1,19 @@
 package io.gridshed.core.premises;
 
 import io.gridshed.core.premises.SeriesValues.Effect;
+import java.util.BitSet;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
-/** The three channels of one register of a meter, in the same range. The net channel counts where it outranks both others. */
+/**
+ * The three channels of one register of a meter, in the same range. The net channel counts where it outranks both others. Each row of
+ * the register is a sum of whole readings.
+ */
 public record RegisterValues(SeriesValues imported, SeriesValues exported, SeriesValues net) {
     /** A file rounds each of its channels separately. */
     private static final int MAX_ROUNDING_WATT_HOURS = 1;
+
+    /** The results of {@link #findRowOffsets} before and after a batch's values were added. */
+    public record RowOffsets(BitSet before, BitSet after) {}
 
     /** @param getSeries by series code */
     public static RegisterValues collectSeries(int register, IntFunction<SeriesValues> getSeries) {
@@ -77,30 +82,115 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
         return false;
     }
 
-    /** Returns whether a correction that has been added stays missing for its other direction, which it does not withdraw itself. */
-    public boolean isHiddenByOtherDirection(Channel channel, long startInterval, int status, long rank) {
-        SeriesValues other = channel == Channel.IMPORT ? exported : imported;
-        return channel != Channel.NET
-                && SeriesValues.isCorrection(rank)
-                && streamOffsets(startInterval, startInterval + ValueStatus.getIntervalCount(status))
-                        .anyMatch(offset -> other.isMissing(offset) && other.ranks[offset] != rank);
+    /** Returns the offsets of the intervals that are part of one of the register's rows. */
+    public BitSet findRowOffsets() {
+        var sum = new EnergySum(net.firstInterval, net.statuses.length);
+        sum.addRegister(this);
+        var rowOffsets = new BitSet();
+        for (EnergySum.Row row : sum.listRows()) {
+            int startOffset = (int) (row.firstInterval() - net.firstInterval);
+            rowOffsets.set(startOffset, startOffset + row.intervalCount());
+        }
+        return rowOffsets;
     }
 
-    /** Returns whether net energy counts anywhere in the range. */
-    public boolean hasNetEnergy(long startInterval, long endInterval) {
-        return streamOffsets(startInterval, endInterval)
-                .anyMatch(offset -> isNetCounted(offset) && net.hasEnergy(offset));
+    /**
+     * Returns whether a reading or missing value that has been added counts in its direction, and is hidden, or hides a newer energy of
+     * the other direction.
+     */
+    public boolean hasHiddenEnergy(Channel channel, long startInterval, int status, long rank, RowOffsets rowOffsets) {
+        if (channel == Channel.NET || ValueStatus.getQuality(status) == ValueStatus.ABSENT) {
+            return false;
+        }
+        SeriesValues other = getSeries(getOtherDirection(channel));
+        Channel energyChannel = ValueStatus.hasEnergy(status) ? channel : getOtherDirection(channel);
+        int startOffset = (int) (startInterval - net.firstInterval);
+        for (int offset = startOffset; offset < startOffset + ValueStatus.getIntervalCount(status); offset++) {
+            boolean removesNewerRow = rowOffsets.before.get(offset)
+                    && !rowOffsets.after.get(offset)
+                    && !isNetCounted(offset)
+                    && other.hasEnergy(offset)
+                    && other.commitIndexes[offset] != SeriesValues.PENDING_COMMIT_INDEX
+                    && !isAsNew(rank, other.ranks[offset]);
+            if (getSeries(channel).ranks[offset] == rank
+                    && (removesNewerRow || isEnergyHidden(energyChannel, offset, rowOffsets.after))) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Returns the intervals of the range in which net energy counts instead of a nonzero export. */
-    public LongStream streamSupersededExports(long startInterval, long endInterval) {
-        return streamOffsets(startInterval, endInterval)
-                .filter(offset -> isNetCounted(offset) && exported.hasEnergy(offset) && exported.wattHours[offset] != 0)
-                .mapToLong(offset -> net.firstInterval + offset);
+    /**
+     * Returns whether the energy of the direction {@code channel} counts, but is in no row. It is false if a missing value of the same file, or one
+     * that is not older, has withdrawn that row.
+     */
+    boolean isEnergyHidden(Channel channel, int offset, BitSet rowOffsets) {
+        SeriesValues direction = getSeries(channel);
+        if (rowOffsets.get(offset) || !direction.hasEnergy(offset) || isNetCounted(offset)) {
+            return false;
+        }
+        SeriesValues other = getSeries(getOtherDirection(channel));
+        int endOffset = Math.max(direction.getEndOffset(offset), other.getEndOffset(offset));
+        for (int part = Math.min(direction.getStartOffset(offset), other.getStartOffset(offset));
+                part < endOffset;
+                part++) {
+            if (withdrawsValue(imported, part, direction, offset)
+                    || withdrawsValue(exported, part, direction, offset)) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    private IntStream streamOffsets(long startInterval, long endInterval) {
-        return IntStream.range((int) (startInterval - net.firstInterval), (int) (endInterval - net.firstInterval));
+    private static boolean withdrawsValue(SeriesValues gaps, int gapOffset, SeriesValues values, int valueOffset) {
+        return gaps.isMissing(gapOffset)
+                && (gaps.commitIndexes[gapOffset] == values.commitIndexes[valueOffset]
+                        || isAsNew(gaps.ranks[gapOffset], values.ranks[valueOffset]));
+    }
+
+    /** Compares two ranks without their qualities. */
+    private static boolean isAsNew(long rank, long otherRank) {
+        return rank >= otherRank
+                || (!SeriesValues.isCorrection(otherRank)
+                        && SeriesValues.getRevision(rank) == SeriesValues.getRevision(otherRank));
+    }
+
+    /**
+     * Returns the status with which a channel that counts at {@code offset} enters a sum: missing for a long reading that cannot enter
+     * it whole. Where 44df8a5a stored all values, its published results need the stored status.
+     */
+    int computeStatus(Channel channel, int offset) {
+        SeriesValues series = getSeries(channel);
+        int status = series.statuses[offset];
+        if (!ValueStatus.hasEnergy(status) || ValueStatus.getIntervalCount(status) == 1) {
+            return status;
+        }
+        boolean isWhole = true;
+        boolean hasRevisionScope = false;
+        int endOffset = series.getEndOffset(offset);
+        for (int part = series.getStartOffset(offset); part < endOffset; part++) {
+            isWhole &= ValueStatus.getExtent(series.statuses[part]) == ValueStatus.getExtent(status)
+                    && isNetCounted(part) == (channel == Channel.NET)
+                    && (channel == Channel.NET || areDirectionsNested(part))
+                    // An import that covers a part of the reading is unknown in the rest, and not 0.
+                    && (channel != Channel.EXPORT || imported.hasEnergy(part) == imported.hasEnergy(offset));
+            hasRevisionScope |= ValueStatus.hasRevisionScope(
+                    imported.statuses[part] | exported.statuses[part] | net.statuses[part]);
+        }
+        return isWhole || !hasRevisionScope ? status : ValueStatus.markMissing(status);
+    }
+
+    /** Returns false if both directions have a reading at {@code offset}, and neither contains the other. */
+    private boolean areDirectionsNested(int offset) {
+        return !imported.hasEnergy(offset)
+                || !exported.hasEnergy(offset)
+                || (imported.getStartOffset(offset) - exported.getStartOffset(offset))
+                                * (imported.getEndOffset(offset) - exported.getEndOffset(offset))
+                        <= 0;
+    }
+
+    static Channel getOtherDirection(Channel direction) {
+        return direction == Channel.IMPORT ? Channel.EXPORT : Channel.IMPORT;
     }
 
     boolean isNetCounted(int offset) {

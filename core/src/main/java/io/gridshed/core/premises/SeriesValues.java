@@ -45,6 +45,16 @@ public final class SeriesValues {
         commitIndexes = new long[intervalCount];
     }
 
+    /** Returns a copy without the part revisions. */
+    SeriesValues copyValues() {
+        var copy = new SeriesValues(firstInterval, statuses.length);
+        System.arraycopy(wattHours, 0, copy.wattHours, 0, statuses.length);
+        System.arraycopy(statuses, 0, copy.statuses, 0, statuses.length);
+        System.arraycopy(ranks, 0, copy.ranks, 0, statuses.length);
+        System.arraycopy(commitIndexes, 0, copy.commitIndexes, 0, statuses.length);
+        return copy;
+    }
+
     /** In rising order: a missing value that is no withdrawal; imported values by revision and then quality; corrections by their commit. */
     public static long computeRank(int status, long revision, boolean isCorrection, long commitIndex) {
         int quality = ValueStatus.getQuality(status);
@@ -115,6 +125,24 @@ public final class SeriesValues {
 
     boolean hasEnergy(int offset) {
         return ValueStatus.hasEnergy(statuses[offset]);
+    }
+
+    /** Returns the start of the reading at {@code offset} within the range, or {@code offset} if there is none. */
+    int getStartOffset(int offset) {
+        return statuses[offset] == 0 ? offset : Math.max(0, computeUnboundedStart(offset));
+    }
+
+    /** Returns the end of the reading at {@code offset} within the range, or the next offset if there is none. */
+    int getEndOffset(int offset) {
+        return statuses[offset] == 0
+                ? offset + 1
+                : Math.min(
+                        statuses.length,
+                        computeUnboundedStart(offset) + ValueStatus.getIntervalCount(statuses[offset]));
+    }
+
+    private int computeUnboundedStart(int offset) {
+        return (int) (ValueStatus.getStartInterval(statuses[offset], firstInterval + offset) - firstInterval);
     }
 
     boolean isMissing(int offset) {

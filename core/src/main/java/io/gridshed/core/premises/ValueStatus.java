@@ -21,7 +21,7 @@ public final class ValueStatus {
     private static final int SHARED = 1 << 10;
     private static final int WITHDRAWAL = 1 << 11;
 
-    /** What a value's revision describes. It is 0 for a value without a revision, and for all that 44df8a5a stored. */
+    /** What a value's revision describes. It is 0 only for what 44df8a5a stored. */
     private static final int REVISION_SCOPE = 3 << 12;
 
     private static final int MIXED_REVISIONS = 1 << 12;
@@ -52,6 +52,11 @@ public final class ValueStatus {
     /** Marks a value whose revision is that of all of its interval. */
     public static int markOneRevision(int status, boolean isSum) {
         return status | (isSum ? UNIFORM_SUM : WHOLE_ROW);
+    }
+
+    /** Returns false for an interval without a value, and for a value that 44df8a5a stored. */
+    static boolean hasRevisionScope(int status) {
+        return (status & REVISION_SCOPE) != 0;
     }
 
     static boolean hasMixedRevisions(int status) {
@@ -90,6 +95,15 @@ public final class ValueStatus {
     /** Returns a value that is equal for the intervals of one reading. */
     static int getExtent(int status) {
         return status & ~(ACTUAL | SHARED | WITHDRAWAL | REVISION_SCOPE);
+    }
+
+    /** Returns the first interval of the reading that has {@code status} in {@code interval}. */
+    static long getStartInterval(int status, long interval) {
+        return interval - Math.floorMod(interval - (getExtent(status) >>> PHASE_SHIFT), getIntervalCount(status));
+    }
+
+    static int markMissing(int status) {
+        return (status & ~ACTUAL) | MISSING;
     }
 
     static boolean startsReading(int status, long interval) {

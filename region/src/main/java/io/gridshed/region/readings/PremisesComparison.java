@@ -6,14 +6,15 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.premises.Channel;
+import io.gridshed.core.premises.CorrectionTrial;
 import io.gridshed.core.premises.MeterTable;
 import io.gridshed.core.premises.PartRevision;
+import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.premises.RegisterValues;
 import io.gridshed.core.premises.SeriesValues;
 import io.gridshed.core.premises.SeriesValues.Effect;
@@ -28,13 +29,13 @@ import io.gridshed.server.readings.proto.PremisesBatchReply;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -193,94 +194,72 @@ final class PremisesComparison {
     }
 
     private void compareGroup(List<Extent> group, long firstInterval, long endInterval) {
+        // A stored row that overlaps a reading can extend beyond it.
+        int marginCount = PremisesGrid.getMaxIntervalCount(grid) - 1;
+        long readStart = firstInterval - marginCount;
+        int readCount = (int) (endInterval + marginCount - readStart);
         // A daily file follows all that is stored, and needs no read.
         var overlappingSeries = new RoaringBitmap();
         for (Extent extent : group) {
-            getSeriesIndexes(extent)
-                    .values()
+            IntCollection seriesIndexes = getSeriesIndexes(extent).values();
+            if (seriesIndexes
                     .intStream()
-                    .filter(seriesIndex -> meters.getEndInterval(seriesIndex) > extent.firstInterval())
-                    .forEach(overlappingSeries::add);
+                    .anyMatch(seriesIndex -> meters.getEndInterval(seriesIndex) > extent.firstInterval())) {
+                overlappingSeries.add(seriesIndexes.toIntArray());
+            }
         }
-        Int2ObjectMap<SeriesValues> stored =
-                view.readSeries(overlappingSeries, firstInterval, (int) (endInterval - firstInterval));
+        Int2ObjectMap<SeriesValues> stored = view.readSeries(overlappingSeries, readStart, readCount);
         for (Extent extent : group) {
             MeterReadings meter = reducedBatch.getMeters(extent.position());
             Int2IntMap seriesIndexes = getSeriesIndexes(extent);
-            Map<Integer, SeriesValues> valuesByCode = new HashMap<>();
-            IntFunction<SeriesValues> getSeries = seriesCode -> valuesByCode.computeIfAbsent(
-                    seriesCode,
-                    _ -> requireNonNullElseGet(
-                            stored.get(seriesIndexes.getOrDefault(seriesCode, -1)),
-                            () -> new SeriesValues(firstInterval, (int) (endInterval - firstInterval))));
+            IntFunction<SeriesValues> getSeries = seriesCode -> requireNonNullElseGet(
+                    stored.get(seriesIndexes.getOrDefault(seriesCode, -1)),
+                    () -> new SeriesValues(readStart, readCount));
             MeterReadings.Builder reduced = meter.toBuilder().clearChunks();
-            Function<SeriesChunk, RegisterValues> getRegister =
-                    chunk -> RegisterValues.collectSeries(chunk.getSeriesCode() / Channel.COUNT, getSeries);
-            List<AddedChunk> addedChunks = new ArrayList<>();
-            // Whether an export can be stored depends on the import, which has a lower code.
-            for (SeriesChunk whole : ImmutableList.sortedCopyOf(
-                    Comparator.comparingInt(SeriesChunk::getSeriesCode), meter.getChunksList())) {
-                RevisionCheck revisions =
-                        batch.getIsCorrection() ? null : new RevisionCheck(whole, getRegister.apply(whole), grid);
-                List<SeriesChunk> parts = new ArrayList<>();
-                if (revisions == null) {
-                    parts.addAll(removeOneSidedCorrections(meter, whole, getRegister.apply(whole)));
-                } else {
-                    addStorableParts(meter, whole, revisions, parts);
-                }
-                for (SeriesChunk chunk : parts) {
-                    addedChunks.add(new AddedChunk(chunk, new ArrayList<>()));
-                    boolean hasEffect = addChunk(
-                            chunk,
-                            getSeries.apply(chunk.getSeriesCode()),
-                            addedChunks.getLast().readings());
-                    if (hasEffect || (revisions != null && revisions.hasNewerPart())) {
-                        reduced.addChunks(chunk);
-                    }
-                }
-            }
-            // Whether a reading counts depends on all channels of its register.
-            addedChunks.forEach(
-                    added -> reportChunk(meter, added.chunk(), added.readings(), getRegister.apply(added.chunk())));
+            Multimaps.index(
+                            ImmutableList.sortedCopyOf(
+                                    Comparator.comparingInt(SeriesChunk::getSeriesCode), meter.getChunksList()),
+                            chunk -> chunk.getSeriesCode() / Channel.COUNT)
+                    .asMap()
+                    .forEach((register, chunks) -> reduced.addAllChunks(
+                            compareRegister(meter, chunks, RegisterValues.collectSeries(register, getSeries))));
             reducedBatch.setMeters(extent.position(), reduced);
         }
     }
 
-    /** Rejects the corrections of one direction that would replace net energy, and so bring back a superseded value of the other. */
-    private List<SeriesChunk> removeOneSidedCorrections(
-            MeterReadings meter, SeriesChunk chunk, RegisterValues register) {
-        TimeCheck check = switch (Channel.fromSeriesCode(chunk.getSeriesCode())) {
-            case NET -> (_, _) -> null;
-            // An import of the same correction has already replaced the net energy.
-            case EXPORT ->
-                (startMillis, endMillis) ->
-                        register.hasNetEnergy(grid.getInterval(startMillis), grid.getInterval(endMillis))
-                                ? "has net energy, which an export alone cannot correct. Send its import too"
-                                : null;
-            case IMPORT -> {
-                RangeSet<Long> exportIntervals =
-                        findIntervals(meter, Channel.EXPORT.getSeriesCode(chunk.getSeriesCode() / Channel.COUNT));
-                yield (startMillis, endMillis) ->
-                        register.streamSupersededExports(grid.getInterval(startMillis), grid.getInterval(endMillis))
-                                        .allMatch(exportIntervals::contains)
-                                ? null
-                                : "has net energy that superseded an export. Send its export too, in the same row or the next";
-            }
-        };
-        List<SeriesChunk> parts = new ArrayList<>();
-        addStorableParts(meter, chunk, check, parts);
-        return parts;
-    }
-
-    private RangeSet<Long> findIntervals(MeterReadings meter, int seriesCode) {
-        RangeSet<Long> intervals = TreeRangeSet.create();
-        for (SeriesChunk chunk : meter.getChunksList()) {
-            if (chunk.getSeriesCode() == seriesCode) {
-                long firstInterval = openChunk(chunk);
-                intervals.add(Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount()));
+    /** Adds {@code chunks} to {@code register}, and returns the parts of them to store. */
+    private List<SeriesChunk> compareRegister(
+            MeterReadings meter, Collection<SeriesChunk> chunks, RegisterValues register) {
+        CorrectionTrial trial = batch.getIsCorrection()
+                ? new CorrectionTrial(
+                        register,
+                        chunks.stream()
+                                .flatMap(chunk -> CorrectionCheck.decodeValues(chunk, grid).stream())
+                                .toList())
+                : null;
+        BitSet previousOffsets = register.findRowOffsets();
+        List<SeriesChunk> storedChunks = new ArrayList<>();
+        List<AddedChunk> addedChunks = new ArrayList<>();
+        for (SeriesChunk whole : chunks) {
+            TimeCheck check =
+                    trial == null ? new RevisionCheck(whole, register, grid) : new CorrectionCheck(whole, trial, grid);
+            List<SeriesChunk> parts = new ArrayList<>();
+            addStorableParts(meter, whole, check, parts);
+            for (SeriesChunk chunk : parts) {
+                addedChunks.add(new AddedChunk(chunk, new ArrayList<>()));
+                boolean hasEffect = addChunk(
+                        chunk,
+                        register.getSeries(Channel.fromSeriesCode(chunk.getSeriesCode())),
+                        addedChunks.getLast().readings());
+                if (hasEffect || (check instanceof RevisionCheck revisions && revisions.hasNewerPart())) {
+                    storedChunks.add(chunk);
+                }
             }
         }
-        return intervals;
+        // Whether a reading counts depends on all channels of its register.
+        var rowOffsets = new RegisterValues.RowOffsets(previousOffsets, register.findRowOffsets());
+        addedChunks.forEach(added -> reportChunk(meter, added.chunk(), added.readings(), register, rowOffsets));
+        return storedChunks;
     }
 
     /** Appends to {@code readings}, and returns whether any value counts in its series. One that does not count now never will. */
@@ -310,7 +289,11 @@ final class PremisesComparison {
 
     /** A copy is not counted, but its conflicts are problems, since the regions then have different values. */
     private void reportChunk(
-            MeterReadings meter, SeriesChunk chunk, List<AddedReading> readings, RegisterValues register) {
+            MeterReadings meter,
+            SeriesChunk chunk,
+            List<AddedReading> readings,
+            RegisterValues register,
+            RegisterValues.RowOffsets rowOffsets) {
         Channel channel = Channel.fromSeriesCode(chunk.getSeriesCode());
         boolean hasConflict = false;
         for (AddedReading reading : readings) {
@@ -324,13 +307,12 @@ final class PremisesComparison {
                 effect = registerEffect == Effect.COUNTED ? effect : registerEffect;
             }
             boolean isHidden = (effect == Effect.COUNTED || effect == Effect.REVISED)
-                    && hasEnergy(reading.status())
-                    && register.isHiddenByOtherDirection(
-                            channel, reading.startInterval(), reading.status(), reading.rank());
+                    && register.hasHiddenEnergy(
+                            channel, reading.startInterval(), reading.status(), reading.rank(), rowOffsets);
             effect = isHidden ? Effect.CONFLICTED : effect;
             if (!chunk.getIsCopy() && hasEnergy(reading.status())) {
                 countEffect(effect);
-            } else if (!chunk.getIsCopy() && effect == Effect.REVISED) {
+            } else if (!chunk.getIsCopy() && reading.seriesEffect() == Effect.REVISED) {
                 reply.setRevisedCount(reply.getRevisedCount() + 1);
             }
             if (effect == Effect.CONFLICTED && !hasConflict) {
@@ -349,7 +331,9 @@ final class PremisesComparison {
             return "has no revision and needs 'readings correct', because a file with a revision left it missing";
         }
         if (isHidden) {
-            return "stays missing until its other direction has a value too";
+            return hasEnergy(reading.status())
+                    ? "is missing until both directions have whole rows for it. Send them in one file"
+                    : "is missing in one direction, which hides the newer value of the other. Send a value for it, or 0";
         }
         return reading.seriesEffect() == Effect.CONFLICTED
                 ? "already has another value of the same revision"
