@@ -22,6 +22,7 @@ The lists below have every entry, by subject.
 ## Audits and runs at scale
 
 - [The bug round after 44df8a5a](bug-round-after-44df8a5a.md)
+- [Payment issues that were known only from reading](reproduced-payment-issues.md)
 - [Independent records at the end of that round](records-after-44df8a5a.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [What the fixes after 44df8a5a cost](cost-of-fixes-after-44df8a5a.md)

@@ -4,7 +4,7 @@ Each now has a unit test, which is expected to fail. They are worst first. One m
 
 | Issue | Result and true value | Test | Why no small fix is certain |
 |---|---|---|---|
-| ERCOT's ratio is one member's if all others lack the adjustment period | 5,464,196 Wh for 60,000 | `MarketBaselineTest.takesNoUnboundedRatioFromASingleMember` | It needs a threshold that the market's rule lacks. Left to try: no adjustment unless half of the period's expected load has readings, which limits the ratio to twice that of complete readings |
+| ERCOT's ratio is one member's if all others lack the adjustment period | 5,464,196 Wh for 60,000 | `MarketBaselineTest.takesNoUnboundedRatioFromASingleMember` | [Fixed since](bugs/unbounded-ratio-of-few-members.md) |
 | A lost run that no surviving region knows | Its number is used again | `RestoredLedgerTest.needsAReconciliationIfNoSurvivingRegionKnowsALostRun` | [No surviving copy shows it](bugs/restore-without-witness-pays-twice.md) |
 | A backdated season | A kept credit of $25 is paid again | `KeptSeasonCreditsTest.movesAKeptCreditToABackdatedSeason` | The lost event may precede the new season's start |
 | A rate that is backdated to after a lost event | $15 too much | `KeptSeasonCreditsTest.appliesNoRateThatStartsAfterTheLostEventToAKeptCredit` | An export does not say when the event started |

@@ -37,6 +37,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
 - [A command that arrived late could break a rest or a season's count](late-command-exceeds-limit.md)
+- [A command that never arrived earned the credits](command-that-never-arrived-earns-credit.md)
 - [A command that was never confirmed earns the credits (open)](unconfirmed-command-earns-credit.md)
 - [A connector sends a curtailment after an acknowledged cancel](curtailment-sent-after-cancel.md)
 - [A connector's restart raised paused chargers to 6 A](restart-ends-qualified-pause.md)
@@ -45,6 +46,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A correction had no effect after its device had moved back](correction-after-move-back.md)
 - [A correction in a moved device's new region left the paid value unchanged](correction-misses-former-region.md)
 - [A correction of one direction left a gap missing, or erased a reading](correction-of-one-direction.md)
+- [A correction reaches only the present source (open)](correction-reaches-one-source.md)
 - [A correction was reported as refused, and applied](correction-refused-but-applied.md)
 - [A crash between two steps of the upgrade stopped a site's other nodes](crash-during-upgrade-stops-site.md)
 - [A curtailed home lost its credits](curtailed-home-loses-credits.md)
@@ -67,11 +69,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A device's row was reported as counted while a longer row counted](hidden-row-reported-as-counted.md)
 - [A device's status ended before the ramp that it was in](status-omits-ramp-of-displacing-event.md)
 - [A disk with slow fsyncs throttled readings to a few kB/s](slow-fsync-throttles-readings.md)
+- [A dispatch from "now" was cut once the previous interval of 0 had elapsed](dispatch-after-elapsed-zero-cut.md)
 - [A dispatcher approved her own request with her local token](local-token-approves-own-request.md)
 - [A drill calls production's webhooks](drill-calls-production-webhooks.md)
 - [A failed write of the term was neither logged nor fatal](failed-term-write.md)
 - [A far-future end refused a medical list](far-future-exemption-end.md)
 - [A feeder exceeded its limit, and no excess was shown](feeder-excess-not-shown.md)
+- [A feeder showed no excess if every device reached its duration limit before the end](released-devices-have-no-feeder-excess.md)
 - [A feeder's event curtailed other feeders](openadr-hidden-target-widens-scope.md)
 - [A feeder's move was refused, but moved a part of the feeder](refused-feeder-move-moves-devices.md)
 - [A feeder's planned rebound assumed a uniform draw](feeder-plan-assumes-uniform-draw.md)
@@ -109,6 +113,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A lost answer to a poll acknowledges an exemption](lost-poll-confirms-release.md)
 - [A lost region forgets the cancels and exemptions that it has just acknowledged](lost-region-forgets-local-actions.md)
 - [A market adjusted a battery's baseline](market-adjusts-battery-baseline.md)
+- [A market counted a member on a date without a baseline](market-counts-member-without-baseline.md)
 - [A market excluded members where the event had no round](market-without-round-excludes-members.md)
 - [A market ignored a move or a change of home during the event](market-omits-changes-in-event.md)
 - [A medical list failed at a region's URL](medical-list-at-region-url.md)
@@ -167,6 +172,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A region's `cancel-all` between two runs did not stop the later ones](openadr-regional-cancel-all-between-runs.md)
 - [A region's cancel of an ended event made the center show it as cancelled](late-local-cancel-relabels-event.md)
 - [A region's list of exemptions filled its heap](exemption-list-fills-heap.md)
+- [A region's refusal of its decrease discarded the increases from other regions](refused-decrease-discards-increases.md)
 - [A region's refusal was not final for its key](regional-refusal-not-final.md)
 - [A regional cancel of a replaced event answered 422, although it took effect](regional-cancel-of-replaced-event.md)
 - [A removed device came back under a retired device secret](reenrolled-device-keeps-old-secret.md)
@@ -176,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A renamed group's curtailment was served after the import's acknowledgement](renamed-group-served-after-acknowledgement.md)
 - [A repeated restore with data loss swaps two devices' readings](repeated-lossy-restore-swaps-readings.md)
 - [A replaced center node refused an emergency for good, and answered 500](replaced-center-node-refuses-event.md)
+- [A replaced meter without an end leaves its home unmeasured (open)](replaced-meter-without-end.md)
 - [A replaced node served its devices for another minute](replaced-node-keeps-serving.md)
 - [A replacement during a partition shed 150% of the target](openadr-replacement-doubles-share.md)
 - [A replacement restarted `open_ended_duration`](openadr-open-ended-bound-restarts.md)
@@ -277,6 +284,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [After a restore, an OpenADR vendor's normal state acknowledged an exemption](restored-cell-trusts-normal-state.md)
 - [After an upgrade, the feed announced an event to a region that had cancelled it](upgrade-announces-cancelled-region-again.md)
 - [Amends restarted a duration limit, or used it up](amend-restarts-duration-limit.md)
+- [An OpenADR event of 44df8a5a escaped an operator's earlier end](released-link-escapes-operators-end.md)
 - [An OpenADR group curtailed an exempt member that had left its connector](former-group-forgotten.md)
 - [An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated](openadr-secret-of-first-release.md)
 - [An accepted loss covers readable chunks and later damage](accepted-loss-covers-whole-file.md)
@@ -296,6 +304,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An approval raised another step than the one that was shown](approval-changes-another-step.md)
 - [An approver started more than the dialog showed](approver-sees-stale-request.md)
 - [An earlier end that had already passed was not pushed](late-earlier-end-not-pushed.md)
+- [An earlier event took its part of a feeder's limit after its rebound had decayed](decayed-rebound-takes-feeder-limit.md)
 - [An earlier removal in a region erased a pending medical list](pending-medical-list-erased.md)
 - [An earlier removal in a region erased an acknowledged medical list](medical-list-erased-by-earlier-removal.md)
 - [An election during a replacement gave two leaders](election-during-membership-change.md)
@@ -368,6 +377,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Devices that had returned counted as commanded](returned-devices-count-as-commanded.md)
 - [Devices that never began were charged an event and a rest](unstarted-devices-are-charged.md)
 - [Devices with an inherited duration limit all ended in one second](inherited-limits-end-at-once.md)
+- [ERCOT's ratio came from the few members that had the adjustment period](unbounded-ratio-of-few-members.md)
 - [Each poll fetched two tokens](openadr-token-per-poll.md)
 - [Each region of a feeder got its whole limit](feeder-limit-counts-in-each-region.md)
 - [Each region used the whole limit of a shared feeder](feeder-limit-divided-only-at-creation.md)
@@ -380,6 +390,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [False statements about exemptions, homes and results](console-false-records.md)
 - [Feeder excesses were understated, and cut to ten](feeder-excesses-understated.md)
 - [Groups of two vendors with one name count as one](group-name-shared-by-vendors.md)
+- [Homes in two regions lowered a premises total](two-region-homes-lower-premises-total.md)
 - [Homes under `Account` and a life-support code under `LSE` were ignored](home-column-under-another-name.md)
 - [Idle connections keep a vendor from polling](vtn-idle-connections-block-polls.md)
 - [Imports and corrections missed the region that an offline device obeyed](files-miss-forwarded-readings.md)
@@ -422,6 +433,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](uploads-without-status.md)
 - [Permitted requests exhaust a center node's heap](requests-exhaust-heap.md)
 - [Premises energy went to a program without a curtailed device](premises-energy-pays-untreated-program.md)
+- [Premises readings do not follow a home to another region (open)](premises-readings-stay-after-move.md)
 - [Rare sequences of removals, moves and restores left a reading unused, or a device that ignores its region](rare-seeds-on-ownership.md)
 - [Read barriers over 200 ms stopped all curtailments](slow-barriers-stop-curtailments.md)
 - [Readings filled all voters' disks, and a shorter retention freed nothing](readings-fill-every-disk.md)
@@ -441,6 +453,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Scheduled events each got a feeder's whole limit](scheduled-events-each-get-a-feeders-limit.md)
 - [Scheduled events showed capacity that they would not have](scheduled-events-share-capacity.md)
 - [Sealing a large event delayed another event's cancel](seal-delays-cancel.md)
+- [Shortening a shed from "now" just after its end shed again](late-shortening-sheds-again.md)
 - [Sites of two releases talked to each other during the upgrade](releases-not-cut-off-in-upgrade.md)
 - [Some medical flags of a device file were ignored](medical-flag-names.md)
 - [Some values in a log entry stopped every replica](boundary-values-stop-replicas.md)

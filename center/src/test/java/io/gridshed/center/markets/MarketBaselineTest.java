@@ -59,9 +59,6 @@ class MarketBaselineTest {
 
     /** The same chargers, but all except the one that charges on the event day lack a reading of the adjustment period. */
     @Test
-    @ExpectedToFail(
-            value = "The ratio is that of the members that have the adjustment period",
-            withExceptions = AssertionError.class)
     void takesNoUnboundedRatioFromASingleMember() {
         List<DeviceReadings> series = IntStream.range(0, 20)
                 .mapToObj(index -> createReadings(

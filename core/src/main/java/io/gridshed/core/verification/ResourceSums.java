@@ -19,6 +19,9 @@ public final class ResourceSums {
 
     private final Map<IntervalRange, AdjustmentSums> sumsByWindow = new HashMap<>();
 
+    /** The profiles' sum over the adjustment period, of the groups that lack a reading of it. */
+    private final Map<IntervalRange, Long> unmeasuredLoadsByWindow = new HashMap<>();
+
     public ResourceSums(long[] dispatchedMillis) {
         this.dispatchedMillis = dispatchedMillis.clone();
     }
@@ -31,10 +34,15 @@ public final class ResourceSums {
 
     void addDay(EventDay day) {
         ProfileBuilder.Profile profile = day.builder().buildProfile();
-        if (profile == null || !day.hasAdjustmentReadings()) {
+        if (profile == null) {
             return;
         }
         RuleCalendar calendar = day.builder().calendar;
+        if (!day.hasAdjustmentReadings()) {
+            unmeasuredLoadsByWindow.merge(
+                    calendar.window, Math.max(0, sumAdjustmentPeriod(calendar, profile.values())), Long::sum);
+            return;
+        }
         AdjustmentSums sums = sumsByWindow.computeIfAbsent(
                 calendar.window,
                 _ -> new AdjustmentSums(new long[calendar.positionCount], new long[calendar.positionCount]));
@@ -48,11 +56,17 @@ public final class ResourceSums {
     @Nullable
     SameDayAdjustment computeAdjustment(RuleCalendar calendar, long[] readings) {
         AdjustmentSums sums = sumsByWindow.get(calendar.window);
-        return sums == null
-                        || ProfileBuilder.sumValues(
-                                        readings, calendar.positions.measuredCount(), calendar.positionCount)
-                                == MISSING
-                ? null
-                : SameDayAdjustment.computeAdjustment(calendar, sums.profile, sums.readings);
+        if (sums == null || sumAdjustmentPeriod(calendar, readings) == MISSING) {
+            return null;
+        }
+        // With half of the expected load measured, the ratio is at most twice that of complete readings.
+        boolean isUnrepresentative = calendar.rule.adjustment() instanceof Adjustment.UnboundedRatio
+                && unmeasuredLoadsByWindow.getOrDefault(calendar.window, 0L)
+                        > sumAdjustmentPeriod(calendar, sums.profile);
+        return isUnrepresentative ? null : SameDayAdjustment.computeAdjustment(calendar, sums.profile, sums.readings);
+    }
+
+    private static long sumAdjustmentPeriod(RuleCalendar calendar, long[] values) {
+        return ProfileBuilder.sumValues(values, calendar.positions.measuredCount(), calendar.positionCount);
     }
 }
