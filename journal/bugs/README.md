@@ -99,6 +99,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A lagging node accepted a revoked key](revoked-key-on-lagging-node.md)
 - [A lagging node stored readings of moved devices and revoked keys](lagging-node-stores-readings.md)
 - [A large `--device-file` was half applied](device-file-half-applied.md)
+- [A large correction with all imports before all exports was refused](large-correction-sorted-by-direction.md)
 - [A late amend revived an event after its hard end](late-amend-revives-event.md)
 - [A late postponement settled the whole pause](late-postponement-settles-pause.md)
 - [A late report ends an opt-out](late-report-ends-opt-out.md)
@@ -120,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A medical list was added twice after a restore of the center](medical-list-duplicated-after-restore.md)
 - [A medical list's end with dots was always read with the day first](dotted-end-read-day-first.md)
 - [A medical mark in the value of an ordinary column was ignored](medical-mark-in-value.md)
+- [A meter exchange with equal dates leaves that day missing (open)](exchange-with-equal-dates.md)
 - [A meter file moved past payments, or its dates had no effect](meter-file-changes-past-payments.md)
 - [A missing revenue meter counted as zero](missing-meter-counts-as-zero.md)
 - [A moved charger lost the interval of its move](moved-charger-loses-interval.md)
@@ -273,6 +275,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A viewer's searches delay a cancel](searches-delay-cancel.md)
 - [A voter elected itself while it caught up through a period with one voter](replay-of-sole-voter-period.md)
 - [A voter on a slow link received the same entries again and again](append-repeated-on-slow-link.md)
+- [A wrapped NEM12 record was refused if a line started with a value such as 200](nem12-value-equals-record-type.md)
 - [A wrong clock began the next season for good](unconfirmed-time-starts-season.md)
 - [After a change of home, another home was paid](past-follows-present-registry.md)
 - [After a healed partition, two followers could not elect a leader](no-election-after-healed-partition.md)
@@ -381,6 +384,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Each poll fetched two tokens](openadr-token-per-poll.md)
 - [Each region of a feeder got its whole limit](feeder-limit-counts-in-each-region.md)
 - [Each region used the whole limit of a shared feeder](feeder-limit-divided-only-at-creation.md)
+- [Empty cells and single directions erased, revived, hid or invented premises readings](channels-combine-wrongly.md)
 - [Ending a standing OpenADR event at 0 refused its dispatches for 7 days](idle-end-blocks-standing-event.md)
 - [Entries of 44df8a5a replayed to another state](version-5-changed-in-place.md)
 - [Events that a wrong time finished stayed active, and took a later event's shed](time-reset-leaves-events.md)
