@@ -3,12 +3,15 @@ package io.gridshed.core.center;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.format.Bitmaps;
@@ -24,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -41,6 +45,8 @@ public final class CenterRecovery {
 
     private final CenterState center;
     private final Inputs inputs;
+    private final SetMultimap<String, String> regionsByRestrictionId = HashMultimap.create();
+    private final SetMultimap<Decision, String> regionsByDecision = HashMultimap.create();
     private boolean hasLostPaymentDecision;
 
     /**
@@ -152,12 +158,14 @@ public final class CenterRecovery {
         Map<String, Restriction.Builder> restrictions = new LinkedHashMap<>();
         List<DecisionCopy> copies = new ArrayList<>();
         Set<String> revokedTokenIds = new LinkedHashSet<>();
-        for (RegionStateMachine cell : inputs.cells().values()) {
+        inputs.cells().forEach((region, cell) -> {
             cell.captureSnapshot().forEachOrdered(part -> {
-                streamRestrictions(part, cell.getRegistry())
-                        .forEach(restriction -> restrictions
-                                .computeIfAbsent(restriction.getRestrictionId(), _ -> Restriction.newBuilder())
-                                .mergeFrom(restriction));
+                streamRestrictions(part, cell.getRegistry()).forEach(restriction -> {
+                    regionsByRestrictionId.put(restriction.getRestrictionId(), region);
+                    restrictions
+                            .computeIfAbsent(restriction.getRestrictionId(), _ -> Restriction.newBuilder())
+                            .mergeFrom(restriction);
+                });
                 if (part.hasRevokedTokenId()) {
                     revokedTokenIds.add(part.getRevokedTokenId());
                 } else if (part.hasDecisionCopy()) {
@@ -166,10 +174,11 @@ public final class CenterRecovery {
                         hasLostPaymentDecision |= isPaymentDecisionLost(copy.getDecision());
                     } else {
                         copies.add(copy);
+                        regionsByDecision.put(copy.getDecision(), region);
                     }
                 }
             });
-        }
+        });
         List<String> removedIds = inputs.cells().values().stream()
                 .flatMap(RegionStateMachine::streamRemovedRestrictionIds)
                 .toList();
@@ -178,6 +187,10 @@ public final class CenterRecovery {
                 copy.getDecision().getRestrictionId(), copy.getDecision().getPrincipal()));
         // The decision may be that of the removal.
         removedIds.forEach(authors::remove);
+        // The replay of a request whose change is partly lost must be decided anew.
+        Set<String> removedIdSet = Set.copyOf(removedIds);
+        copies.removeIf(copy -> !removedIdSet.contains(copy.getDecision().getRestrictionId())
+                && !isChangeComplete(copy.getDecision(), restrictions));
         restrictions.forEach((id, union) -> mergeRestriction(union, authors.getOrDefault(id, PRINCIPAL)));
         removedIds.forEach(center.getRestrictions()::recoverRemoval);
         // The first copy of a request counts, and the regions' refusal of an amend replaces the amend.
@@ -191,6 +204,35 @@ public final class CenterRecovery {
                 center.getPolicies().revokeToken("", tokenId);
             }
         }
+    }
+
+    /**
+     * Returns whether the cells prove all of the registry change that a replay of {@code decision} would acknowledge.
+     *
+     * @param unions by identifier, the parts of a restriction that the cells hold, which are not merged yet
+     */
+    private boolean isChangeComplete(Decision decision, Map<String, Restriction.Builder> unions) {
+        List<String> regions = decision.getRegistryRegionsList();
+        String restrictionId = decision.getRestrictionId();
+        if (restrictionId.isEmpty()) {
+            return regions.stream().allMatch(this::hasCellSurvived);
+        }
+        Optional<RestrictionRecord> archived = center.getRestrictions().findRestriction(restrictionId);
+        if (archived.isPresent()) {
+            // Unless the archive has the decision too, an earlier restore has recovered only a part.
+            return archived.get().getIsRemoved();
+        }
+        // Every part of a restriction with homes is the whole. A region gets a copy only after all of its own part.
+        Restriction.Builder union = unions.get(restrictionId);
+        return (union != null && union.getHomeIdsCount() > 0)
+                || regions.stream()
+                        .allMatch(region -> regionsByDecision.containsEntry(decision, region)
+                                || (hasCellSurvived(region)
+                                        && regionsByRestrictionId.containsEntry(restrictionId, region)));
+    }
+
+    private boolean hasCellSurvived(String region) {
+        return inputs.cells().containsKey(region) && !wasCellLost(region);
     }
 
     /** A loss that an earlier restore has recorded precedes that restore's empty run. */

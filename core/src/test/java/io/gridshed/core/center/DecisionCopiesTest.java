@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.ApprovalRule;
 import io.gridshed.core.center.proto.CancelEvents;
@@ -24,6 +25,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.List;
 import java.util.Map;
@@ -393,6 +395,117 @@ class DecisionCopiesTest {
                         .orElseThrow()
                         .getPrincipal())
                 .isEqualTo("app");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void decidesAnExemptionAnewWhosePartWasLostWithARegion(int restoreCount) {
+        List<SnapshotPart> cellBackup = archiveTwoRegions();
+        acknowledgeRequest(createExemptionRequest("R1"), "north", "south");
+
+        restoreCenterAndNorth(cellBackup);
+        for (int count = 1; count < restoreCount; count++) {
+            center.restoreCenter();
+        }
+        center.submitRequest(createExemptionRequest("R2"));
+        center.deliverAllItems();
+
+        assertThat(center.isExempt("north", "n1")).isTrue();
+        assertThat(center.isExempt("south", "s1")).isTrue();
+    }
+
+    @Test
+    void keepsTheKeyOfAnExemptionWhosePartsHaveSurvived() {
+        archiveTwoRegions();
+        Decision expected = acknowledgeRequest(createExemptionRequest("R1"), "south");
+
+        center.restoreCenter();
+
+        assertThat(center.state.findDecision("exempt")).contains(expected);
+    }
+
+    @Test
+    void keepsTheKeyOfAnExemptionThatALostRegionHadArchived() {
+        archiveTwoRegions();
+        Decision expected = acknowledgeRequest(createExemptionRequest("R1"), "north", "south");
+
+        restoreCenterAndNorth(center.getCell("north").captureSnapshot().toList());
+
+        assertThat(center.state.findDecision("exempt")).contains(expected);
+        assertThat(center.isExempt("north", "n1")).isTrue();
+    }
+
+    @Test
+    void keepsTheKeyOfAnExemptionWithAHomeAfterTheLossOfARegion() {
+        List<SnapshotPart> cellBackup = archiveTwoRegions();
+        OperatorRequest.Builder request = createExemptionRequest("R1");
+        request.getAddRestrictionBuilder().clearDeviceIds().addDeviceIds("n1").addHomeIds("H-south");
+        Decision expected = acknowledgeRequest(request, "north", "south");
+
+        restoreCenterAndNorth(cellBackup);
+
+        assertThat(center.state.findDecision("exempt")).contains(expected);
+        assertThat(center.isExempt("north", "n1")).isTrue();
+    }
+
+    @Test
+    void keepsTheKeyOfARemovedExemptionAfterTheLossOfARegion() {
+        List<SnapshotPart> cellBackup = archiveTwoRegions();
+        Decision expected = acknowledgeRequest(createExemptionRequest("R1"), "north", "south");
+        acknowledgeRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("R1"), "north", "south");
+
+        restoreCenterAndNorth(cellBackup);
+
+        assertThat(center.state.findDecision("exempt")).contains(expected);
+    }
+
+    @Test
+    void acknowledgesNoReplayedRevocationForARestoredRegionThatLacksIt() {
+        List<SnapshotPart> cellBackup = archiveTwoRegions();
+        OperatorRequest.Builder request =
+                OperatorRequest.newBuilder().setRequestId("revoke").setRevokeTokenId("t-2");
+        acknowledgeRequest(request, "north", "south");
+
+        center.recoverCenter(
+                Map.of("north", CenterFixture.loadCell(cellBackup), "south", center.getCell("south")), Set.of("north"));
+
+        assertThat(center.getProgress(center.submitRequest(request)).effectiveRegions())
+                .doesNotContain("north");
+    }
+
+    /** Returns the archive of the cell in north. */
+    @CanIgnoreReturnValue
+    private List<SnapshotPart> archiveTwoRegions() {
+        center.importDevices("north", "H-north", "n1");
+        center.importDevices("south", "H-south", "s1");
+        center.deliverAllItems();
+        center.archiveCenter();
+        return center.getCell("north").captureSnapshot().toList();
+    }
+
+    @CanIgnoreReturnValue
+    private Decision acknowledgeRequest(OperatorRequest.Builder request, String... copyRegions) {
+        Decision decision = center.submitRequest(request);
+        center.deliverAllItems();
+        for (String region : copyRegions) {
+            center.sendChange(region, DecisionCopies.createMessage(center.state, region, decision));
+        }
+        return decision;
+    }
+
+    private void restoreCenterAndNorth(List<SnapshotPart> cellBackup) {
+        center.recoverCenter(
+                Map.of("north", CenterFixture.loadCell(cellBackup), "south", center.getCell("south")), Set.of("north"));
+        restoreCell("north", cellBackup);
+    }
+
+    private static OperatorRequest.Builder createExemptionRequest(String restrictionId) {
+        return OperatorRequest.newBuilder()
+                .setRequestId("exempt")
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId(restrictionId)
+                        .setKind(RestrictionKind.RESTRICTION_KIND_EXEMPTION)
+                        .addAllDeviceIds(List.of("n1", "s1")));
     }
 
     @Test
