@@ -2,8 +2,10 @@ package io.gridshed.archive;
 
 import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.archive.proto.EntryPosition;
+import io.gridshed.archive.proto.RestorePoint;
 import io.gridshed.archive.proto.TailSnapshot;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How a log's archive relates to a snapshot of that log from elsewhere, such as a backup. */
@@ -33,15 +35,30 @@ public enum ArchiveOrder {
         }
         TailSnapshot tail = TailSnapshot.parseFrom(positionFile);
         EntryPosition archived = head.getPosition();
-        if (archived.equals(tail.getLastPosition())) {
-            return EQUAL;
-        }
         if (archived.getIndex() >= tail.getLastPosition().getIndex()) {
+            if (!descendsFromSnapshot(head, tail)) {
+                return DIVERGED;
+            }
+            if (archived.equals(tail.getLastPosition())) {
+                return EQUAL;
+            }
             return isLater ? NEWER : DIVERGED;
         }
         if (tail.getKnownPositionsList().contains(archived)) {
             return PREFIX;
         }
         return isLater ? DIVERGED : OBSOLETE;
+    }
+
+    /** Returns whether the archive has the snapshot's restores, and every later one has retained the snapshot's last entry. */
+    private static boolean descendsFromSnapshot(ArchiveHead head, TailSnapshot tail) {
+        List<RestorePoint> archived = head.getRestorePointsList();
+        int sharedCount = tail.getRestorePointsCount();
+        return archived.size() >= sharedCount
+                && archived.subList(0, sharedCount).equals(tail.getRestorePointsList())
+                && archived.stream()
+                        .skip(sharedCount)
+                        .allMatch(point -> point.getRetainedIndex()
+                                >= tail.getLastPosition().getIndex());
     }
 }

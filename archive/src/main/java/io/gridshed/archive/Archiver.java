@@ -278,6 +278,8 @@ public final class Archiver {
                 .setTerm(log.getStatus().term())
                 .setTimeMillis(environment.getEpochMillis().getAsLong())
                 .setWriter(environment.nodeId())
+                .clearRestorePoints()
+                .addAllRestorePoints(tail.getRestorePoints())
                 .setPrerequisiteIndex(Math.max(prerequisiteIndex, end.head().getPrerequisiteIndex()));
     }
 

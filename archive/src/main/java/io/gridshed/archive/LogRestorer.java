@@ -10,7 +10,9 @@ import io.gridshed.archive.proto.ArchivedChunk;
 import io.gridshed.archive.proto.ArchivedEntry;
 import io.gridshed.archive.proto.ArchivedFile;
 import io.gridshed.archive.proto.ArchivedSnapshot;
+import io.gridshed.archive.proto.RestorePoint;
 import io.gridshed.archive.proto.RetainedPrefix;
+import io.gridshed.archive.proto.TailSnapshot;
 import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,6 +52,10 @@ public final class LogRestorer {
     /** Before {@link #committedEnd} if records were discarded. */
     private LogArchive.End replayEnd;
 
+    /** Those of the history that the new generation continues. */
+    private List<RestorePoint> sourceRestorePoints;
+
+    private final RestorePoint.Builder restorePoint = RestorePoint.newBuilder();
     private boolean hasReplayed;
     private String writer = WRITER;
     private int prerequisiteGeneration;
@@ -63,6 +70,7 @@ public final class LogRestorer {
         this.end = end;
         this.committedEnd = committedEnd;
         replayEnd = committedEnd;
+        sourceRestorePoints = committedEnd.head().getRestorePointsList();
     }
 
     /** Reads the archive's end, to which all other methods refer. */
@@ -143,10 +151,18 @@ public final class LogRestorer {
         return end.head().getWriter().equals(BACKUP_WRITER);
     }
 
-    /** Returns the last head that precedes the snapshots of backups at the end. Its sequence is 0 if there is none. */
-    public ArchiveHead findHeadBeforeBackups() throws IOException {
+    /** Returns the start of the backup whose snapshot is the last record, if no node has continued it. */
+    public OptionalLong findLastBackupMillis() {
+        return findBackupMillis(replayEnd.head());
+    }
+
+    /**
+     * Returns the last head, but for the snapshots at the end that are of the backup that started at {@code backupMillis}. Its
+     * sequence is 0 if there is none.
+     */
+    public ArchiveHead findHeadBeforeBackup(long backupMillis) throws IOException {
         ArchiveHead head = committedEnd.head();
-        while (head.getWriter().equals(BACKUP_WRITER)) {
+        while (findBackupMillis(head).equals(OptionalLong.of(backupMillis))) {
             head = archive.findHeadBefore(head.getSequence());
         }
         return head;
@@ -169,9 +185,18 @@ public final class LogRestorer {
         }
     }
 
-    /** Makes {@link #startGeneration} record that its snapshot is that of a backup. */
-    public void markBackupSource() {
+    /** Makes {@link #startGeneration} record that its snapshot is that of the backup that started at {@code backupMillis}. */
+    public void markBackupSource(long backupMillis) {
         writer = BACKUP_WRITER;
+        restorePoint.setBackupMillis(backupMillis);
+    }
+
+    /** Makes {@link #startGeneration} record that it continues the replica's snapshot in {@code directory}, instead of the archive. */
+    public void continueSnapshot(Path directory, long lastIndex) throws IOException {
+        sourceRestorePoints = requireNonNullElse(
+                        RecordingStateMachine.readPositionFile(directory), TailSnapshot.getDefaultInstance())
+                .getRestorePointsList();
+        restorePoint.setRetainedIndex(lastIndex);
     }
 
     /** Makes the record of {@link #startGeneration} count only once {@code prerequisite} has started its generation, at {@code lastIndex}. */
@@ -191,6 +216,8 @@ public final class LogRestorer {
         ArchivedSnapshot snapshot = findIntactSnapshot(directory);
         stateMachine.restoreSnapshot(directory);
         hasReplayed = true;
+        sourceRestorePoints = replayEnd.head().getRestorePointsList();
+        restorePoint.setRetainedIndex(replayEnd.head().getPosition().getIndex());
         readEntries(
                 snapshot,
                 entry -> stateMachine.applyEntry(
@@ -221,6 +248,8 @@ public final class LogRestorer {
                 .setPosition(LogTail.createPosition(lastIndex))
                 .setPrerequisiteIndex(prerequisiteIndex)
                 .addAllRetainedPrefixes(listRetainedPrefixes())
+                .addAllRestorePoints(sourceRestorePoints)
+                .addRestorePoints(restorePoint.setTimeMillis(nowMillis))
                 .setTimeMillis(nowMillis)
                 .setSnapshotMillis(nowMillis)
                 .setWriter(writer);
@@ -234,8 +263,15 @@ public final class LogRestorer {
                     "A node has written to archive=%s during the restore. Stop every node of that site, and restore again."
                             .formatted(archive.getName()));
         }
-        RecordingStateMachine.writePositionFile(directory, LogTail.createSnapshot(lastIndex));
+        RecordingStateMachine.writePositionFile(
+                directory, LogTail.createSnapshot(lastIndex, record.getHead().getRestorePointsList()));
         return new RestoredLog(LogArchive.computeFirstTerm(record.getHead().getGeneration()), lastIndex, directory);
+    }
+
+    private static OptionalLong findBackupMillis(ArchiveHead head) {
+        return head.getWriter().equals(BACKUP_WRITER) && head.getRestorePointsCount() > 0
+                ? OptionalLong.of(head.getRestorePointsList().getLast().getBackupMillis())
+                : OptionalLong.empty();
     }
 
     private static boolean refersToMissingEntries(ArchiveHead head, ArchiveHead prerequisite) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import io.gridshed.archive.proto.EntryPosition;
+import io.gridshed.archive.proto.RestorePoint;
 import io.gridshed.archive.proto.TailSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,6 +40,7 @@ final class LogTail {
     /** Unlimited while the replica replays its own log, in which the archive's last entry can be anywhere. */
     private int maxKnownPositionCount = Integer.MAX_VALUE;
 
+    private List<RestorePoint> restorePoints = List.of();
     private long bufferBytes;
     private long gatedIndex;
     private long lastEntryIndex;
@@ -72,11 +74,12 @@ final class LogTail {
     }
 
     /** Returns the state of a log that is archived up to its last index. */
-    static TailSnapshot createSnapshot(long lastIndex) {
+    static TailSnapshot createSnapshot(long lastIndex, List<RestorePoint> restorePoints) {
         return TailSnapshot.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setLastPosition(createPosition(lastIndex))
                 .addKnownPositions(createPosition(lastIndex))
+                .addAllRestorePoints(restorePoints)
                 .build();
     }
 
@@ -165,6 +168,10 @@ final class LogTail {
         return entries;
     }
 
+    synchronized List<RestorePoint> getRestorePoints() {
+        return restorePoints;
+    }
+
     synchronized long getBufferBytes() {
         return bufferBytes;
     }
@@ -190,6 +197,7 @@ final class LogTail {
                 .setFormatVersion(FORMAT_VERSION)
                 .setLastPosition(getLastPosition())
                 .setGatedIndex(gatedIndex)
+                .addAllRestorePoints(restorePoints)
                 .addAllKnownPositions(knownPositions);
         if (knownPositions.getLast().equals(bufferStart)) {
             buffer.stream()
@@ -201,7 +209,7 @@ final class LogTail {
 
     /** @param stored null for the snapshot of an earlier release */
     synchronized void restoreSnapshot(@Nullable TailSnapshot stored) {
-        TailSnapshot snapshot = stored == null ? createSnapshot(UNKNOWN_POSITION.getIndex()) : stored;
+        TailSnapshot snapshot = stored == null ? createSnapshot(UNKNOWN_POSITION.getIndex(), List.of()) : stored;
         checkState(
                 snapshot.getFormatVersion() == FORMAT_VERSION,
                 "The archive position has the unsupported format_version=%s",
@@ -212,6 +220,7 @@ final class LogTail {
         knownPositions.clear();
         knownPositions.addAll(snapshot.getKnownPositionsList());
         gatedIndex = snapshot.getGatedIndex();
+        restorePoints = snapshot.getRestorePointsList();
         lastEntryIndex = bufferStart.getFingerprint() == 0 ? 0 : bufferStart.getIndex();
         archivedIndex = Math.max(0, knownPositions.getFirst().getIndex());
         unarchivedSinceNanos = ticker.read();

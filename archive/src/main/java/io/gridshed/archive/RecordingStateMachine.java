@@ -11,6 +11,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a log's calls to its state machine, and records the applied entries for an {@link Archiver}. */
 public final class RecordingStateMachine implements StateMachine {
@@ -57,11 +58,10 @@ public final class RecordingStateMachine implements StateMachine {
 
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
-        Path file = directory.resolve(POSITION_FILE_NAME);
         applyLock.lock();
         try {
             delegate.restoreSnapshot(directory);
-            tail.restoreSnapshot(Files.exists(file) ? TailSnapshot.parseFrom(Files.readAllBytes(file)) : null);
+            tail.restoreSnapshot(readPositionFile(directory));
         } finally {
             applyLock.unlock();
         }
@@ -75,6 +75,12 @@ public final class RecordingStateMachine implements StateMachine {
     /** As {@link #getLastEntryIndex}, among the gated entries. */
     public long getLastGatedIndex() {
         return callLocked(tail::getGatedIndex);
+    }
+
+    /** Returns null for the snapshot of a release without an archive. */
+    static @Nullable TailSnapshot readPositionFile(Path directory) throws IOException {
+        Path file = directory.resolve(POSITION_FILE_NAME);
+        return Files.exists(file) ? TailSnapshot.parseFrom(Files.readAllBytes(file)) : null;
     }
 
     static void writePositionFile(Path directory, TailSnapshot position) throws IOException {

@@ -309,6 +309,53 @@ class ArchiverTest {
                 .isEqualTo(ArchiveOrder.OBSOLETE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,false,NEWER", "0,true,NEWER", "1,false,DIVERGED", "1,true,DIVERGED"})
+    void ordersARestoredArchiveByTheEntriesThatTheRestoreRetained(
+            int unarchivedCount, boolean changesLocation, ArchiveOrder expected) throws IOException {
+        leader.appendEntries("unarchived", unarchivedCount);
+
+        TestReplica restored = restoreReplica(/* nowMillis= */ 1);
+        if (changesLocation) {
+            DurableFiles.deleteTree(store.root());
+        }
+        // Garbage collection deletes the restore's own record.
+        restored.archiveEntries("later", 40, MINUTE);
+
+        assertThat(compareArchive(leader, 0)).isEqualTo(expected);
+    }
+
+    @Test
+    void ordersASnapshotThatFollowsARestoreWithinItsOwnHistory() throws IOException {
+        Path oldCopy = directory.resolve("old-copy");
+        DurableFiles.linkTree(store.root(), oldCopy);
+        TestReplica first = restoreReplica(/* nowMillis= */ 1);
+        first.archiveEntries("first", 2, SECOND);
+        assertThat(compareArchive(first, 0)).isEqualTo(ArchiveOrder.EQUAL);
+        restoreReplica(/* nowMillis= */ 2).archiveEntries("second", 2, SECOND);
+        assertThat(compareArchive(first, 0)).isEqualTo(ArchiveOrder.NEWER);
+
+        store = new DirectoryStore(oldCopy);
+        restoreReplica(/* nowMillis= */ 3).archiveEntries("other", 10, SECOND);
+
+        assertThat(compareArchive(first, 0)).isEqualTo(ArchiveOrder.DIVERGED);
+    }
+
+    private TestReplica restoreReplica(long nowMillis) throws IOException {
+        LogRestorer restorer = LogRestorer.openArchive(TestReplica.openArchive(store));
+        var state = new TestReplica.ListStateMachine();
+        restorer.replayArchive(state, directory.resolve("replay"));
+        Path snapshot = Files.createTempDirectory(directory, "snapshot");
+        state.captureSnapshot().writeTo(snapshot);
+        LogRestorer.RestoredLog log = restorer.startGeneration(snapshot, restorer.getRestoredIndex(), nowMillis);
+        TestReplica restored = startReplica(null);
+        // The in-memory log reaches an index only by entries.
+        restored.appendEntries("replaced", (int) log.lastIndex());
+        restored.recorder.restoreSnapshot(snapshot);
+        restored.term = log.term();
+        return restored;
+    }
+
     private ArchiveOrder compareArchive(TestReplica replica, long snapshotMillis) throws IOException {
         return ArchiveOrder.compareArchive(
                 TestReplica.openArchive(store).readHead(), readPositionFile(replica), snapshotMillis);

@@ -99,6 +99,10 @@ final class ArchiveSource implements RestoreSource {
                     site,
                     log.getLogName(),
                     Instant.ofEpochMilli(archive.getHead().getTimeMillis()));
+            archive.findLastBackupMillis()
+                    .ifPresent(backupMillis -> warnings.printf(
+                            "Every change after %s is lost in %s/%s, which an earlier restore returned to the backup of that time%n",
+                            Instant.ofEpochMilli(backupMillis), site, log.getLogName()));
             try {
                 archive.replayArchive(stateMachine, directory);
             } catch (DamagedArchiveException e) {

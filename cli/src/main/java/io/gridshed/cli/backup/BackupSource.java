@@ -46,7 +46,7 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
         if (!lacksRegion(site)) {
             manifest.verifyArchive(backupDirectory, site, log);
         }
-        archive.markBackupSource();
+        archive.markBackupSource(manifest.startedAt().toEpochMilli());
     }
 
     @Override
@@ -56,6 +56,7 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
             return archive.getRestoredIndex();
         }
         long lastIndex = extractFile(BackupManifest.getArchiveFile(backupDirectory, site, log), directory);
+        archive.continueSnapshot(directory, lastIndex);
         if (manifest.findArchive(site, log).orElseThrow().outboxSha256() != null) {
             Path outboxDirectory = directory.resolveSibling("outbox-" + site);
             extractFile(BackupManifest.getOutboxFile(backupDirectory, site), outboxDirectory);
@@ -84,7 +85,8 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     }
 
     ArchiveOrder compareArchive(String site, LogKind log, LogRestorer archive) throws IOException {
-        ArchiveHead head = archive.findHeadBeforeBackups();
+        // The repetition of an interrupted return to this backup must decide as its first attempt did.
+        ArchiveHead head = archive.findHeadBeforeBackup(manifest.startedAt().toEpochMilli());
         if (manifest.findArchive(site, log).isEmpty()) {
             return head.getSequence() == 0 ? ArchiveOrder.EMPTY : ArchiveOrder.NEWER;
         }

@@ -60,6 +60,53 @@ class RestoreSourceEndToEndTest {
 
     @Test
     void restoresWhatOnlyTheBackupHas() throws IOException {
+        loseSitesAfterBackupDuringOutage();
+
+        assertThat(runCommand("backup restore", backup)).contains("center/center", "newer than the archive");
+
+        cluster.startSite("center");
+        assertThat(cluster.runForJson("exemption list").findValuesAsText("reason"))
+                .containsExactly("oxygen");
+        eraseSite("center");
+        DurableFiles.deleteTree(cluster.directory.getNodeDirectory("north-1"));
+        assertThat(runCommand("backup restore", backup)).contains("Using the archive");
+    }
+
+    @Test
+    void refusesAnArchiveThatAnEarlierRestoreContinuedWithoutTheBackupsChanges() throws IOException {
+        loseSitesAfterBackupDuringOutage();
+        runCommand("archive restore --site center,north");
+        cluster.startSite("center");
+        rebuildNorth();
+        // The new history passes the backup's indexes.
+        for (int index = 0; index < 10; index++) {
+            runCommand("device exempt d1 --reason later" + index);
+        }
+        eraseSite("center");
+        eraseSite("north");
+
+        assertThat(cluster.runCli("backup restore", backup).err())
+                .containsPattern("The backup has changes of logs=.center/center, north/control")
+                .contains("--ignore-archive");
+    }
+
+    @Test
+    void comparesABackupWithTheEarlierReturnThatEndsTheArchive() throws IOException {
+        Path laterBackup = directory.resolve("later-backup");
+        runCommand("backup create", backup);
+        runCommand("device exempt d1 --reason oxygen");
+        runCommand("backup create", laterBackup);
+        runCommand("device exempt d1 --reason dialysis");
+        eraseSite("center");
+        eraseSite("north");
+        runCommand("backup restore --ignore-archive", backup);
+        DurableFiles.deleteTree(cluster.directory.resolvePath("nodes"));
+
+        assertThat(cluster.runCli("backup restore", laterBackup).err()).contains("The backup has changes");
+        assertThat(runCommand("backup restore", backup)).contains("Every change after");
+    }
+
+    private void loseSitesAfterBackupDuringOutage() throws IOException {
         awaitArchive();
         Path temporaryFiles = archive.resolve("center/center/records/tmp");
         Path regionalFiles = archive.resolve("north/control/records/tmp");
@@ -71,12 +118,6 @@ class RestoreSourceEndToEndTest {
         eraseSite("north");
         Files.delete(temporaryFiles);
         Files.delete(regionalFiles);
-
-        assertThat(runCommand("backup restore", backup)).contains("center/center", "newer than the archive");
-
-        cluster.startSite("center");
-        assertThat(cluster.runForJson("exemption list").findValuesAsText("reason"))
-                .containsExactly("oxygen");
     }
 
     @Test
