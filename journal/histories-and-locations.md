@@ -17,6 +17,7 @@ Three documented procedures lost acknowledged data with exit status 0. A restore
 
 A snapshot has the last position that its replica saw in the archive, and the fingerprints of the entries after it. If the archive ends at one of those, the snapshot is that archive with less lag.
 Every rule of [the archive](archive.md#invariants) then holds for it, so each log can come from either source, and a single site can be restored. If the archive ends earlier, it is an old copy.
+Each restore adds a point to a list in the head and in every replica's snapshot, so a higher index counts only [within one line of descent](bugs/backup-restore-ignores-fork.md).
 Time decides only between histories whose positions prove nothing, and if time and index disagree, the operator decides.
 
 ## Options for replacing two logs
@@ -43,7 +44,7 @@ These were decided by reasoning. Only the last was built.
 | A marker from `cluster init` | The URL can be set later, and upgraded clusters would have none |
 | A marker that the log permits once | Chosen |
 
-The logs still fill an empty location by themselves, since they are not the only copy there and a refusal would protect less. An abandoned location keeps its marker until it is deleted;
+The logs fill a new location by themselves. At first they filled any empty one, on the belief that a refusal would protect less; [that was wrong](bugs/failed-mount-blocks-center-restore.md) for a location that the node has used. An abandoned location keeps its marker until it is deleted;
 a node that still uses it can move a partition there, which `--verify` reports and `archive adopt` copies.
 
 ## What no surviving copy has

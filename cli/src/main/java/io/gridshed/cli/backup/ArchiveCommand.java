@@ -73,7 +73,8 @@ public final class ArchiveCommand {
                     List<String> selectedSites,
             @Option(
                             names = "--accept-data-loss",
-                            description = "End each log before its first damaged object, and lose the later changes.")
+                            description =
+                                    "End each log before its first damaged object, and lose the later changes. With every site, also those that only the regions have.")
                     boolean acceptsDataLoss,
             @Option(names = "--drill", description = SiteRestorer.DRILL_DESCRIPTION) boolean isDrill)
             throws IOException, InterruptedException {

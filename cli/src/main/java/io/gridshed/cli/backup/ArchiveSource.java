@@ -123,6 +123,11 @@ final class ArchiveSource implements RestoreSource {
         }
     }
 
+    @Override
+    public boolean acceptsDataLoss() {
+        return acceptsDataLoss;
+    }
+
     private static List<LogRestorer> openReadableLogs(ClusterArchive archive) throws IOException {
         List<LogRestorer> logs = new ArrayList<>();
         DamagedArchiveException damage = null;

@@ -27,4 +27,9 @@ interface RestoreSource {
     default boolean isBackup() {
         return false;
     }
+
+    /** Returns whether the operator has accepted the loss of what the source lacks. */
+    default boolean acceptsDataLoss() {
+        return false;
+    }
 }

@@ -225,12 +225,24 @@ final class SiteRestorer {
             }
         }
         checkCenterHasHistory();
+        // As in a return to a backup, whose regions can be newer than its center, every cell is then rebuilt.
+        boolean losesArchivedChanges = source.acceptsDataLoss()
+                && restoredSites.containsAll(config.getSiteNames())
+                && center.readState(state ->
+                        cells.values().stream().anyMatch(cell -> CenterRecovery.lacksArchivedChange(state, cell)));
+        if (losesArchivedChanges) {
+            progress.printf(
+                    "The center's registry changes after %s are lost. Repeat them as after a return to a backup.%n",
+                    Instant.ofEpochMilli(getArchive(ClusterConfig.CENTER, LogKind.CENTER)
+                            .getHead()
+                            .getTimeMillis()));
+        }
         try {
             center.recoverFromCells(new CenterRecovery.Inputs(
                     cells,
                     restoredSites,
                     nowMillis,
-                    source.isBackup(),
+                    source.isBackup() || losesArchivedChanges,
                     getArchive(ClusterConfig.CENTER, LogKind.CENTER).hasDiscardedRecords(),
                     isDrill));
         } catch (IllegalArgumentException e) {

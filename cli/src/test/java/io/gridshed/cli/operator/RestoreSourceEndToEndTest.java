@@ -3,6 +3,7 @@ package io.gridshed.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.archive.DirectoryStore;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
@@ -93,6 +94,7 @@ class RestoreSourceEndToEndTest {
     @Test
     void comparesABackupWithTheEarlierReturnThatEndsTheArchive() throws IOException {
         Path laterBackup = directory.resolve("later-backup");
+        awaitArchive();
         runCommand("backup create", backup);
         runCommand("device exempt d1 --reason oxygen");
         runCommand("backup create", laterBackup);
@@ -172,6 +174,57 @@ class RestoreSourceEndToEndTest {
         rebuildNorth();
         checkLostRunIsOffset();
         assertThat(messages).contains("payment reconcile");
+    }
+
+    @Test
+    void archivesNothingToAFailedMountAfterARestart() throws IOException {
+        awaitArchive();
+        cluster.stopSite("center");
+        Path centerArchive = archive.resolve("center");
+        Path unmounted = Files.move(centerArchive, directory.resolve("unmounted"));
+
+        cluster.startSite("center");
+
+        assertThat(cluster.runCli("device remove d1").toString()).contains("Mount the archive");
+        assertThat(centerArchive).doesNotExist();
+        Files.move(unmounted, centerArchive);
+        runCommand("device remove d1");
+    }
+
+    @Test
+    void restoresACenterThatLacksARegionsImportOnlyWithEverySiteAndAnAcceptedLoss() throws IOException {
+        awaitArchive();
+        cluster.stopSite("center");
+        Path oldCopy = directory.resolve("old-copy");
+        DurableFiles.linkTree(archive.resolve("center"), oldCopy);
+        cluster.startSite("center");
+        Path lostFile = Files.writeString(
+                directory.resolve("lost.csv"), "device_id,region,device_type,rated_kw\nd2,north,battery,5\n");
+        runCommand("device import", lostFile);
+        runCommand("device exempt d1 --reason oxygen --site north");
+        // The next record may have been prepared before the exemption.
+        int recordCount = listControlRecords().size();
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> listControlRecords().size() > recordCount + 1);
+        eraseSite("center");
+        DurableFiles.deleteTree(archive.resolve("center"));
+        Files.move(oldCopy, archive.resolve("center"));
+
+        assertThat(cluster.runCli("archive restore --accept-data-loss --site center")
+                        .err())
+                .contains("old copy");
+        eraseSite("north");
+        assertThat(cluster.runCli("archive restore --site center,north").err()).contains("old copy");
+        assertThat(runCommand("archive restore --accept-data-loss --site center,north"))
+                .contains("registry changes after", "payment reconcile");
+
+        cluster.startSite("center");
+        rebuildNorth();
+        JsonNode north = cluster.runForJson("region status").at("/regions/0");
+        assertThat(north.get("device_count").asInt()).isOne();
+        assertThat(north.get("exempt_count").asInt()).isOne();
+        runCommand("device import", lostFile);
+        runCommand("device exempt d2 --reason dialysis");
     }
 
     private void checkLostRunIsOffset() throws IOException {

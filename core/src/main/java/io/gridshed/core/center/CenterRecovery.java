@@ -54,6 +54,7 @@ public final class CenterRecovery {
      *
      * @param cells by region: the present state of each surviving cell, and the restored state of each lost one
      * @param nowMillis the epoch below which the surviving cells reject a center
+     * @param isBackup whether every site is restored, and the center may lack changes that it had archived
      * @param hasLostRecords whether the restore ends before the archive does
      * @param isDrill whether the lost sites still run elsewhere
      */
@@ -107,14 +108,18 @@ public final class CenterRecovery {
         center.getApprovals().closeOpenRequests(PRINCIPAL, inputs.nowMillis());
     }
 
+    /** Returns whether {@code cell} has a change that the center had archived, and that {@code center} lacks. */
+    public static boolean lacksArchivedChange(CenterState center, RegionStateMachine cell) {
+        return cell.getHeader().getLastGatedSequence() > center.getOutbox().getLastSequence();
+    }
+
     private void checkArchiveIsComplete(String region, RegionStateMachine cell) {
-        long gatedSequence = cell.getHeader().getLastGatedSequence();
         checkArgument(
-                inputs.isBackup() || gatedSequence <= center.getOutbox().getLastSequence(),
-                "The center's archive ends at last_sequence=%s, but region=%s has the archived change with sequence=%s. The archive is an old copy, or has lost records.",
+                inputs.isBackup() || !lacksArchivedChange(center, cell),
+                "The center's archive ends at last_sequence=%s, but region=%s has the archived change with sequence=%s. The archive is an old copy, or has lost records. If no copy has them, restore every site with --accept-data-loss.",
                 center.getOutbox().getLastSequence(),
                 region,
-                gatedSequence);
+                cell.getHeader().getLastGatedSequence());
     }
 
     /** The time in milliseconds exceeds every lost number, because a deployment draws far fewer than 1,000 per second. */

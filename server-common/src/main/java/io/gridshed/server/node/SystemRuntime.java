@@ -1,6 +1,8 @@
 package io.gridshed.server.node;
 
 import io.gridshed.archive.ArchiveLimits;
+import io.gridshed.archive.DirectoryStore;
+import io.gridshed.archive.MountedStore;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
@@ -51,7 +53,13 @@ final class SystemRuntime implements NodeRuntime {
 
     @Override
     public ObjectStore openArchiveStore(NodeContext context) throws IOException {
-        return ArchiveLocations.openStore(context.config(), context.secrets());
+        ObjectStore store = ArchiveLocations.openStore(context.config(), context.secrets());
+        return store instanceof DirectoryStore directoryStore
+                ? new MountedStore(
+                        directoryStore,
+                        context.node().site(),
+                        context.dataDirectory().resolve("archive-location"))
+                : store;
     }
 
     @Override
