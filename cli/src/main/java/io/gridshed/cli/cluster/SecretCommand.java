@@ -107,7 +107,7 @@ public final class SecretCommand {
     @Command(name = "rotate-backup", description = "Add the secret for new backups. Earlier backups stay readable.")
     int rotateBackupSecret(@Mixin DataDirectoryOption dataDirectory) throws IOException {
         addSecret(getSecrets(dataDirectory).getBackupSecretFile());
-        return printNextSteps("Take a new backup.");
+        return printNextSteps(RESTART_STEP + " Then take a new backup.");
     }
 
     /** Refuses a node's bundle, where a new secret would reach no other node. */
