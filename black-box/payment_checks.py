@@ -49,7 +49,8 @@ def divide_row(evidence: Json, row: Json) -> list[RowPart]:
     """Returns the part of each home and program that a result row names."""
     participant, others = row["participant"], row["participant"].get("other_homes", [])
     times = range(*get_window(evidence["manifest"]["parameters"]), READING_INTERVAL_S)
-    owned_count = sum(not is_excluded(participant, offset) for offset in range(len(times)))
+    unsettled = {"excluded_intervals": row.get("missed_release", {}).get("unsettled_intervals", [])}
+    owned_count = sum(not is_excluded(participant, offset) and not is_excluded(unsettled, offset) for offset in range(len(times)))
     has_reading = "insufficient_history" not in row["flags"] and row["missing_interval_count"] < owned_count
     measured_s = (owned_count - row["missing_interval_count"]) * READING_INTERVAL_S
     scaled_s = max(measured_s, compute_curtailed_s(participant, times))

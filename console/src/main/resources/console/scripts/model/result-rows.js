@@ -24,6 +24,8 @@ const ADDED_COLUMNS = [
   "unit",
   "program",
   "other_homes",
+  "missed_release_sheds",
+  "unsettled_intervals",
 ];
 
 /**
@@ -33,6 +35,11 @@ const ADDED_COLUMNS = [
  */
 function encodeText(text) {
   return new URLSearchParams({ "": text }).toString().slice(1);
+}
+
+/** @param {Api.IntervalRange[]} ranges */
+function formatRanges(ranges) {
+  return ranges.map((range) => `${range.start}..${range.end}`).join(" ");
 }
 
 /** @param {Api.OtherHome} home */
@@ -56,7 +63,7 @@ export function flattenRow({ participant, ...row }) {
     stratum: participant.stratum,
     arm: participant.treated ? "treated" : "control",
     commands: participant.commands,
-    excluded_intervals: participant.excluded_intervals.map((range) => `${range.start}..${range.end}`).join(" "),
+    excluded_intervals: formatRanges(participant.excluded_intervals),
     method: row.method,
     shed_wh: row.shed_wh,
     metered_wh: row.metered_wh,
@@ -85,7 +92,13 @@ export function flattenRow({ participant, ...row }) {
       unit: participant.unit ? `${participant.unit.first}..${participant.unit.last}` : "",
       program: participant.program ?? "",
     }),
-    ...(participant.other_homes && { other_homes: participant.other_homes.map(formatOtherHome).join(" ") }),
+    ...(participant.other_homes && {
+      other_homes: participant.other_homes.map(formatOtherHome).join(" "),
+      missed_release_sheds: (row.missed_release?.interval_sheds ?? [])
+        .map((shed) => `${shed.offset}:${shed.shed_wh}`)
+        .join(" "),
+      unsettled_intervals: formatRanges(row.missed_release?.unsettled_intervals ?? []),
+    }),
   };
 }
 

@@ -115,6 +115,7 @@ final class EventRows {
                         } else {
                             homes.addPremisesRow(row, getProgram(row.participant()), isMeasured, hasCurrentDeviceRows);
                         }
+                        homes.addMissedRelease(row, getProgram(row.participant()), parameters);
                     });
         }
     }

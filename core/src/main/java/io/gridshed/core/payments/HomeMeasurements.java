@@ -11,21 +11,26 @@ import io.gridshed.core.payments.proto.MeasuredRow;
 import io.gridshed.core.payments.proto.MeasuredRowList;
 import io.gridshed.core.payments.proto.Participation;
 import io.gridshed.core.payments.proto.Rate;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.MissedRelease;
 import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Sums the result rows of one event by home and program. It keeps them serialized, at about 30 bytes each. Not thread-safe. */
@@ -119,6 +124,32 @@ public final class HomeMeasurements {
                     .setIsMeasured(isMeasured)
                     .setHasMissingReadings(row.flags().contains(ResultFlag.MISSING_READINGS))
                     .setShedWh(row.shedWh()));
+        }
+    }
+
+    /** Lets {@link #applySources} match the intervals of a home's rows. Call it for each added row of either source. */
+    public void addMissedRelease(ResultRow row, String program, VerificationParameters parameters) {
+        MissedRelease missed = row.missedRelease();
+        Participant participant = row.participant();
+        if (missed == null || !participant.treated()) {
+            return;
+        }
+        MeasuredRow.Builder part =
+                MeasuredRow.newBuilder().setHomeId(resolveHomeId(participant.homeId(), participant.deviceId()));
+        if (parameters.resolveSource() == MeterSource.PREMISES) {
+            missed.unsettledIntervals().stream()
+                    .flatMapToInt(range -> IntStream.range(range.start(), range.end()))
+                    .forEach(offset -> part.addUnsettledStartSeconds(
+                            parameters.computeIntervalStart(offset).getEpochSecond()));
+            addRow(part.setIsPremises(true));
+        } else if (row.computeOwnShedWh() == row.shedWh()) {
+            // Otherwise the device has changed its home or program, and these intervals can be the later one's.
+            missed.intervalSheds()
+                    .forEach(shed -> part.addMissedReleaseShedWh(shed.shedWh())
+                            .addMissedReleaseStartSeconds(parameters
+                                    .computeIntervalStart(shed.offset())
+                                    .getEpochSecond()));
+            addProgramRow(program, part);
         }
     }
 
@@ -219,7 +250,7 @@ public final class HomeMeasurements {
                 premises,
                 sumsByProgram.values().stream()
                         .filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource())
-                        .mapToLong(MeasuredRow::getShedWh)
+                        .mapToLong(sum -> sum.getShedWh() - sumUnsettledShed(sum, premises))
                         .sum());
         // A premises row of manifest format 3 can name an untreated program of its home, so other rows take
         // precedence.
@@ -260,6 +291,15 @@ public final class HomeMeasurements {
             shedByProgram.put(programSums.get(index).getProgram(), Long.signum(shedWh) * sharesWh[index]);
         }
         return shedByProgram;
+    }
+
+    /** Returns the shed of {@code devices} in the intervals that {@code premises} omits. */
+    private static long sumUnsettledShed(MeasuredRow devices, MeasuredRow premises) {
+        Set<Long> unsettledSeconds = Set.copyOf(premises.getUnsettledStartSecondsList());
+        return IntStream.range(0, devices.getMissedReleaseShedWhCount())
+                .filter(index -> unsettledSeconds.contains(devices.getMissedReleaseStartSeconds(index)))
+                .mapToLong(devices::getMissedReleaseShedWh)
+                .sum();
     }
 
     /** The device meters may have measured intervals that the revenue meter lacks. Those must add no negative Wh. */

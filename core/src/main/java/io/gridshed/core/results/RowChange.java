@@ -106,7 +106,8 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
                         Set.of(),
                         0,
                         "",
-                        RampShed.NONE);
+                        RampShed.NONE,
+                        /* missedRelease= */ null);
                 changes.add(new RowChange(before, empty, List.of(Cause.ROW_REMOVED)));
             }
         });

@@ -10,6 +10,8 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.CurtailedSpan;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.IntervalShed;
+import io.gridshed.core.verification.MissedRelease;
 import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
@@ -71,7 +73,9 @@ public final class RowCodec {
             "curtailed_spans",
             "unit",
             "program",
-            "other_homes");
+            "other_homes",
+            "missed_release_sheds",
+            "unsettled_intervals");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
@@ -118,7 +122,7 @@ public final class RowCodec {
                 Integer.toString(participant.stratum()),
                 participant.treated() ? TREATED_ARM : CONTROL_ARM,
                 participant.commands(),
-                formatList(participant.excludedIntervals(), range -> range.start() + ".." + range.end()),
+                formatList(participant.excludedIntervals(), RowCodec::formatRange),
                 row.method().toString(),
                 Long.toString(row.shedWh()),
                 Long.toString(row.meteredWh()),
@@ -149,6 +153,9 @@ public final class RowCodec {
             fields.add(Strings.nullToEmpty(participant.program()));
             if (participant.otherHomes() != null) {
                 fields.add(formatList(participant.resolveOtherHomes(), RowCodec::formatHome));
+                MissedRelease missed = row.resolveMissedRelease();
+                fields.add(formatList(missed.intervalSheds(), shed -> shed.offset() + ":" + shed.shedWh()));
+                fields.add(formatList(missed.unsettledIntervals(), RowCodec::formatRange));
             }
         }
         return fields;
@@ -191,7 +198,12 @@ public final class RowCodec {
                 flags,
                 Integer.parseInt(fields.get(FLAGS_INDEX + 1)),
                 fields.get(FLAGS_INDEX + 2),
-                isVersion1 ? null : new RampShed(Long.parseLong(addedField.next()), Long.parseLong(addedField.next())));
+                isVersion1 ? null : new RampShed(Long.parseLong(addedField.next()), Long.parseLong(addedField.next())),
+                sharingField.hasNext()
+                        ? new MissedRelease(
+                                parseList(sharingField.next(), RowCodec::parseIntervalShed),
+                                parseList(sharingField.next(), text -> parseRange("unsettled_intervals", text)))
+                        : null);
     }
 
     public static byte[] encodeFields(List<String> fields) {
@@ -277,6 +289,16 @@ public final class RowCodec {
         return new UnitSpan(range.start(), range.end());
     }
 
+    private static IntervalShed parseIntervalShed(String text) {
+        List<String> parts = Splitter.on(':').splitToList(text);
+        checkArgument(parts.size() == 2, "missed_release_sheds='%s' is not OFFSET:SHED_WH", text);
+        return new IntervalShed(Integer.parseInt(parts.getFirst()), Long.parseLong(parts.getLast()));
+    }
+
+    private static String formatRange(IntervalRange range) {
+        return range.start() + ".." + range.end();
+    }
+
     private static IntervalRange parseRange(String column, String text) {
         List<String> limits = Splitter.on("..").splitToList(text);
         checkArgument(limits.size() == 2, "%s='%s' is not START..END", column, text);
@@ -287,7 +309,7 @@ public final class RowCodec {
         return String.join(
                 ":",
                 home.treated() ? TREATED_ARM : CONTROL_ARM,
-                home.intervals().start() + ".." + home.intervals().end(),
+                formatRange(home.intervals()),
                 Long.toString(home.shedWh()),
                 URLEncoder.encode(home.homeId(), UTF_8),
                 URLEncoder.encode(home.program(), UTF_8));

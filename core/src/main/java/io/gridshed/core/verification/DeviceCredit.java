@@ -2,6 +2,9 @@ package io.gridshed.core.verification;
 
 import static io.gridshed.core.verification.PageReadings.MISSING;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,6 +20,7 @@ final class DeviceCredit {
     private final long[] totalWeights;
     private final long[] handoverMilliwattHours;
     private List<IntervalRange> longRows = List.of();
+    private final RangeSet<Integer> unsettledOffsets = TreeRangeSet.create();
     private Positions positions;
     private int overrunStart;
 
@@ -48,6 +52,7 @@ final class DeviceCredit {
             Arrays.fill(ownWeights, range.start(), range.end(), 0);
         }
         positions = eventPositions;
+        unsettledOffsets.clear();
         longRows = rowOffsets.stream()
                 .map(row -> convertOffsets(row.start(), row.end()))
                 .toList();
@@ -57,12 +62,14 @@ final class DeviceCredit {
             if (participant.excludesPauseRow(row.start(), row.end(), facts)) {
                 Arrays.fill(isExcluded, range.start(), range.end(), true);
                 setShare(IntervalShare.createExclusion(row));
+                unsettledOffsets.add(Range.closedOpen(row.start(), row.end()));
             } else {
                 setShare(participant.computeShare(row.start(), row.end()));
             }
         }
         overrunStart = positions.windowEnd();
-        int settledEnd = participant.findSettledEnd(eventPositions.countWindowIntervals());
+        int overrunEnd = participant.findSettledEnd(eventPositions.countWindowIntervals());
+        int settledEnd = overrunEnd;
         for (IntervalRange row : rowOffsets) {
             if (row.start() < settledEnd && !Participant.isHalfSettled(row.start(), row.end(), settledEnd)) {
                 settledEnd = row.start();
@@ -70,6 +77,13 @@ final class DeviceCredit {
         }
         positions = positions.extendWindow(convertOffsets(0, settledEnd).end());
         longRows.forEach(row -> positions = positions.includeRow(row));
+        int windowEnd = positions.windowEnd() - eventPositions.windowStart();
+        if (settledEnd < overrunEnd && windowEnd < overrunEnd) {
+            unsettledOffsets.add(Range.closedOpen(windowEnd, overrunEnd));
+        }
+        if (!unsettledOffsets.isEmpty()) {
+            unsettledOffsets.removeAll(IntervalRange.toRangeSet(participant.excludedIntervals()));
+        }
         if (participant.treated() || participant.intervalShares() == null) {
             for (int position = 0; position < isExcluded.length; position++) {
                 if (!usesReading(position)) {
@@ -101,6 +115,11 @@ final class DeviceCredit {
     /** Returns the end of the window on the device's own grid, without its overrun. */
     int getOverrunStart() {
         return overrunStart;
+    }
+
+    /** Returns the value of {@link MissedRelease#unsettledIntervals}. */
+    List<IntervalRange> listUnsettledIntervals() {
+        return unsettledOffsets.isEmpty() ? List.of() : IntervalRange.fromRangeSet(unsettledOffsets);
     }
 
     /** Returns the positions of each long row. */

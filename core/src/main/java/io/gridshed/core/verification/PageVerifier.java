@@ -8,6 +8,7 @@ import io.gridshed.core.verification.Baseline.Difference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,9 @@ final class PageVerifier {
         double handoverWh = (double) device.credit.sumHandoverMilliwattHours() / 1000;
         Difference adjusted = computeShed(baseline, periods.windowStart(), periods.windowEnd(), ditherWh + handoverWh);
         var shed = new Difference(adjusted.roundedWh(), adjusted.unroundedWh() + handoverWh, adjusted.intervalCount());
-        int ownedCount = countOwnedIntervals(participant);
+        MissedRelease missedRelease = describeMissedRelease(participant, credited);
+        int ownedCount = countOwnedIntervals(participant)
+                - missedRelease.countUnsettledIntervals(positions.countWindowIntervals());
         addToSums(participant, estimate, shed, ownedCount);
 
         long meteredWh = 0;
@@ -175,7 +178,39 @@ final class PageVerifier {
                 device.flags,
                 readingCount,
                 hasher.finishHash(),
-                parameters.usesFirstMethodVersion() ? null : ramps);
+                parameters.usesFirstMethodVersion() ? null : ramps,
+                missedRelease);
+    }
+
+    /** Rows before format version 4 have no columns for it. */
+    private MissedRelease describeMissedRelease(Participant participant, @Nullable Baseline credited) {
+        if (participant.otherHomes() == null) {
+            return MissedRelease.NONE;
+        }
+        List<IntervalShed> sheds = new ArrayList<>();
+        List<IntervalRange> occurrences = Objects.requireNonNullElse(
+                parameters.resolveEventFacts().occurrences(),
+                List.of(new IntervalRange(0, positions.countWindowIntervals())));
+        for (int index = 0; credited != null && index < occurrences.size(); index++) {
+            int endOffset = index + 1 < occurrences.size()
+                    ? occurrences.get(index + 1).start()
+                    : participant.findSettledEnd(positions.countWindowIntervals());
+            int endPosition = Math.min(
+                    positions.windowStart() + endOffset,
+                    device.credit.getPositions().windowEnd());
+            for (int position = positions.windowStart() + occurrences.get(index).end();
+                    position < endPosition;
+                    position++) {
+                long shedWh = position >= positions.windowEnd() || device.credit.isExpected(position)
+                        ? computeShed(credited, position, position + 1, /* ditherWh= */ 0)
+                                .roundedWh()
+                        : 0;
+                if (shedWh != 0) {
+                    sheds.add(new IntervalShed(position - positions.windowStart(), shedWh));
+                }
+            }
+        }
+        return new MissedRelease(sheds, device.credit.listUnsettledIntervals());
     }
 
     /** Sets the shed of each other home. A range at an end of the window includes the long rows that extend it. */

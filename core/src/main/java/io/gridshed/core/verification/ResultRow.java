@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param readingCount the number of readings that the row depends on
  * @param inputHash the SHA-256 of those readings, in hexadecimal
  * @param ramps null in method version 1
+ * @param missedRelease null unless it has an element
  */
 public record ResultRow(
         Participant participant,
@@ -36,10 +37,16 @@ public record ResultRow(
         Set<ResultFlag> flags,
         int readingCount,
         String inputHash,
-        @Nullable RampShed ramps) {
+        @Nullable RampShed ramps,
+        @Nullable MissedRelease missedRelease) {
     public ResultRow {
         // The iteration order is part of the row's hash.
         flags = Sets.immutableEnumSet(flags);
+        missedRelease = MissedRelease.NONE.equals(missedRelease) ? null : missedRelease;
+    }
+
+    public MissedRelease resolveMissedRelease() {
+        return missedRelease == null ? MissedRelease.NONE : missedRelease;
     }
 
     /** Returns the part of {@code shedWh} that belongs to the row's own home and program. */
@@ -63,6 +70,7 @@ public record ResultRow(
     public int countExpectedIntervals(VerificationParameters parameters) {
         int windowCount = parameters.countWindowIntervals();
         return windowCount
+                - resolveMissedRelease().countUnsettledIntervals(windowCount)
                 - participant.excludedIntervals().stream()
                         .mapToInt(range -> range.countIntervalsWithin(0, windowCount))
                         .sum();

@@ -152,6 +152,7 @@ class HomeMeasurementsTest {
                 Set.of(),
                 0,
                 "",
-                /* ramps= */ null);
+                /* ramps= */ null,
+                /* missedRelease= */ null);
     }
 }

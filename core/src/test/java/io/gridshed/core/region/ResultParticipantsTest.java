@@ -657,7 +657,8 @@ class ResultParticipantsTest {
                     Set.of(),
                     0,
                     "",
-                    RampShed.NONE);
+                    RampShed.NONE,
+                    /* missedRelease= */ null);
             Participant restated = region.listParticipants("A", BaselineMethod.CONTROL_GROUP, 60, List.of(row))
                     .getFirst();
             assertThat(IntStream.range(0, 10)

@@ -84,7 +84,8 @@ class Version5RosterTest {
                 Set.of(),
                 0,
                 "",
-                /* ramps= */ null);
+                /* ramps= */ null,
+                /* missedRelease= */ null);
         assertThat(listHomeIds(eventId, List.of(row))).startsWith("h0", "third1");
     }
 

@@ -8,6 +8,8 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.CurtailedSpan;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.IntervalShed;
+import io.gridshed.core.verification.MissedRelease;
 import io.gridshed.core.verification.OtherHome;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
@@ -48,7 +50,9 @@ class RowCodecTest {
             ImmutableSet.of(ResultFlag.FALLBACK, ResultFlag.MISSING_READINGS),
             44,
             "ab",
-            new RampShed(3, -4));
+            new RampShed(3, -4),
+            new MissedRelease(
+                    List.of(new IntervalShed(9, 6), new IntervalShed(10, -1)), List.of(new IntervalRange(11, 13))));
 
     @Test
     void decodesWhatItEncodes() {
@@ -73,7 +77,7 @@ class RowCodecTest {
         assertThat(String.join("|", RowCodec.formatFields(ROW)))
                 .isEqualTo("=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
                         + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7|-30..40:finished|5..9|cooling"
-                        + "|treated:3..5:-7:Stra%C3%9Fe+1%3A+a%25:");
+                        + "|treated:3..5:-7:Stra%C3%9Fe+1%3A+a%25:|9:6 10:-1|11..13");
         assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
     }
 }
