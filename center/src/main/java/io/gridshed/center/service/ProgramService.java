@@ -68,7 +68,8 @@ public final class ProgramService {
     }
 
     private UpdateProgram convertLimits(String name, ProgramLimits limits) {
-        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(ProgramNames.resolveName(replica, name));
+        UpdateProgram.Builder update =
+                UpdateProgram.newBuilder().setName(ProgramNames.resolveDefinedName(replica, name));
         Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
         Optional.ofNullable(limits.maxEventDurationS())
                 .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));

@@ -26,6 +26,18 @@ class ProgramNamesTest {
                 .hasMessageContaining("can be any of [Default, default]");
     }
 
+    @Test
+    void changesTheLimitsOfAProgramWhoseNameARateHasInAnotherLetterCase() {
+        center.setRate("summer", 0, "0", "1", "0");
+        center.setRate("winter", 0, "0", "1", "0");
+        defineProgram("Summer");
+        defineProgram("Default");
+
+        assertThat(ProgramNames.resolveDefinedName(center.replica, "summer")).isEqualTo("Summer");
+        assertThat(ProgramNames.resolveDefinedName(center.replica, "WINTER")).isEqualTo("winter");
+        assertThat(ProgramNames.resolveDefinedName(center.replica, "default")).isEqualTo("default");
+    }
+
     private void defineProgram(String name) {
         center.replica.appendEntry(CenterEntry.newBuilder()
                 .setRequest(OperatorRequest.newBuilder()
