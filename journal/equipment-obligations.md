@@ -18,6 +18,7 @@ Independent tests found about 25 bugs behind the vendors' connectors. Nearly all
 | How does a region learn of foreign members? | A new table of divided groups, with its own snapshot and rebuild | The records that former regions already get |
 | Who knows the group that a device has left? | Each cell, from its last former connector. That was the first version, and failed at a second change, a move and a rebuild | The center, in the device's record |
 | | Nobody: the center refuses a change of connector within a group. That needs no state, but refuses imports that 44df8a5a took | |
+| How does a rebuilt cell know that a device was equipment? | The time of the change. A cell that was cut off granted leases after it | A flag in the center's record, which nothing clears |
 | Who protects a device that left a group in version 5? | Former groups for every restricted device, from the center's checkpoint. Regions upgrade first, and an opt-out excluded another vendor's group for good | A flag from each site's own checkpoint, which keeps version 5's rule |
 | | The same former groups from the cell's checkpoint. The center's records would overwrite them, or never end them | |
 | How does a region's API know of a group elsewhere? | It answers `pending` for every divided group, which would never end; or it asks the center, without which it must work | It asks the other region, as the center does |

@@ -180,7 +180,7 @@ public final class DeviceDirectory {
     public RoaringBitmap filterEquipment(RoaringBitmap devices) {
         return RoaringBitmap.or(
                 table.filterByFlag(DeviceField.EXPIRY_ENFORCER, devices, /* isSet= */ true),
-                table.filterByFlag(DeviceField.FORMER_CONNECTOR, devices, /* isSet= */ true));
+                table.filterByFlag(DeviceField.HAS_FORMER_CONNECTOR, devices, /* isSet= */ true));
     }
 
     public VendorGroups getVendorGroups() {
@@ -382,6 +382,9 @@ public final class DeviceDirectory {
                 || !listing.getProgram().equals(device.getProgram())
                 || listing.getDeviceType() != device.getDeviceType()) {
             beforeListingChange.accept(index);
+        }
+        if (table.leavesEquipmentConnector(index, device)) {
+            table.setValue(DeviceField.HAS_FORMER_CONNECTOR, index, 1);
         }
         table.setRecord(index, device);
     }

@@ -55,5 +55,7 @@ public enum DeviceField {
     /** 1 or 0, as in {@code DeviceRecord}. */
     HAS_AMBIGUOUS_GROUP,
     /** Only at the center: the newest mark under which {@code ListingHistory} has saved the device, or 0. */
-    LISTING_MARK
+    LISTING_MARK,
+    /** 1 or 0, as in {@code DeviceRecord}. Unlike {@link #FORMER_CONNECTOR}, it reaches a site that has lost its log. */
+    HAS_FORMER_CONNECTOR
 }

@@ -107,6 +107,9 @@ public interface DeviceRegistry {
     /** Returns the connectors for equipment that the device has left, each with the time of that change, or 0 if another region owned it. */
     Map<String, Long> getFormerConnectors(int deviceIndex);
 
+    /** Returns whether the center has seen the device leave a connector for equipment, even if this cell has not. */
+    boolean hasFormerConnector(int deviceIndex);
+
     /** Returns until when the equipment may hold a curtailment from a former connector. No other connector can confirm its release. */
     long getFormerLeaseEndMillis(int deviceIndex);
 

@@ -323,6 +323,7 @@ public final class DeviceTable {
         if (leavesEquipmentConnector(deviceIndex, device)) {
             setValue(DeviceField.FORMER_CONNECTOR, deviceIndex, getValue(DeviceField.CONNECTOR, deviceIndex));
         }
+        raiseValue(DeviceField.HAS_FORMER_CONNECTOR, deviceIndex, device.getHasFormerConnector() ? 1 : 0);
         // A concurrent reader must find the device among the recipients of the group that it leaves.
         formerGroups.setGroups(deviceIndex, device.getFormerGroupsList());
         if (device.getHasAmbiguousGroup()

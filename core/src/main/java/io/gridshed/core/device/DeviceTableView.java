@@ -183,6 +183,11 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public boolean hasFormerConnector(int deviceIndex) {
+        return getValue(DeviceField.HAS_FORMER_CONNECTOR, deviceIndex) != 0;
+    }
+
+    @Override
     public long getFormerLeaseEndMillis(int deviceIndex) {
         return getTimeMillis(DeviceField.FORMER_LEASE_END_SECONDS, deviceIndex);
     }
@@ -242,6 +247,7 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setVendorGroup(getVendorGroup(deviceIndex))
                 .addAllFormerGroups(table.get().getFormerGroups().listGroups(deviceIndex))
                 .setHasAmbiguousGroup(getValue(DeviceField.HAS_AMBIGUOUS_GROUP, deviceIndex) != 0)
+                .setHasFormerConnector(hasFormerConnector(deviceIndex))
                 .setExpiryEnforcer(getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex))
                 .setComfortMinimumTenths(comfortLimit.minimumTenths())
                 .setComfortMaximumTenths(comfortLimit.maximumTenths())

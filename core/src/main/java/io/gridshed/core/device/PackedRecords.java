@@ -10,6 +10,7 @@ import static io.gridshed.core.device.RecordColumns.EXACT_ID_MASK;
 import static io.gridshed.core.device.RecordColumns.EXPIRY_ENFORCER;
 import static io.gridshed.core.device.RecordColumns.FEEDER;
 import static io.gridshed.core.device.RecordColumns.HAS_AMBIGUOUS_GROUP;
+import static io.gridshed.core.device.RecordColumns.HAS_FORMER_CONNECTOR;
 import static io.gridshed.core.device.RecordColumns.IS_METER_RANGE_KNOWN;
 import static io.gridshed.core.device.RecordColumns.KEY_GENERATION;
 import static io.gridshed.core.device.RecordColumns.METERING_KIND;
@@ -88,7 +89,8 @@ public final class PackedRecords {
                     | setValue(CONNECTOR, addLabel(record.getConnector()))
                     | setValue(VENDOR_GROUP, addLabel(record.getVendorGroup()))
                     | setValue(EXPIRY_ENFORCER, record.getExpiryEnforcer())
-                    | setValue(HAS_AMBIGUOUS_GROUP, record.getHasAmbiguousGroup() ? 1 : 0);
+                    | setValue(HAS_AMBIGUOUS_GROUP, record.getHasAmbiguousGroup() ? 1 : 0)
+                    | setValue(HAS_FORMER_CONNECTOR, record.getHasFormerConnector() ? 1 : 0);
             writeRecord(
                     mask,
                     record.getDeviceId().getBytes(UTF_8),

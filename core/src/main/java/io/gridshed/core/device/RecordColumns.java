@@ -37,7 +37,8 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
     static final int VENDOR_GROUP = 15;
     static final int EXPIRY_ENFORCER = 16;
     static final int HAS_AMBIGUOUS_GROUP = 17;
-    static final int VALUE_COUNT = 18;
+    static final int HAS_FORMER_CONNECTOR = 18;
+    static final int VALUE_COUNT = 19;
 
     /** The table's column for each value. */
     static final ImmutableList<DeviceField> FIELDS = ImmutableList.of(
@@ -58,7 +59,8 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
             DeviceField.CONNECTOR,
             DeviceField.VENDOR_GROUP,
             DeviceField.EXPIRY_ENFORCER,
-            DeviceField.HAS_AMBIGUOUS_GROUP);
+            DeviceField.HAS_AMBIGUOUS_GROUP,
+            DeviceField.HAS_FORMER_CONNECTOR);
 
     final IdBuffer deviceIds = new IdBuffer();
     final IdBuffer homeIds = new IdBuffer();
@@ -117,6 +119,7 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
                 .setVendorGroup(getLabel(values[VENDOR_GROUP][position]))
                 .addAllFormerGroups(listFormerGroups(position))
                 .setHasAmbiguousGroup(values[HAS_AMBIGUOUS_GROUP][position] != 0)
+                .setHasFormerConnector(values[HAS_FORMER_CONNECTOR][position] != 0)
                 .setExpiryEnforcer(values[EXPIRY_ENFORCER][position])
                 .setKeyGeneration(values[KEY_GENERATION][position])
                 .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN][position] != 0)

@@ -78,6 +78,7 @@ final class EnrollmentApplier {
                 .clearIsMeterRangeKnown()
                 .clearExactIdMask()
                 .clearHasAmbiguousGroup()
+                .clearHasFormerConnector()
                 .build();
     }
 }

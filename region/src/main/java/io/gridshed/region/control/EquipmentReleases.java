@@ -106,10 +106,13 @@ public record EquipmentReleases(
         long expiredMillis = getExpiredMillis();
         RoaringBitmap equipment = Bitmaps.filterBitmap(
                 devices, deviceIndex -> registry.getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE);
+        boolean mayHaveUnknownLeases = mayHaveUnknownLeases(expiredMillis);
         RoaringBitmap unreleased = RoaringBitmap.or(
                 filterUnconfirmed(filterLeased(equipment, expiredMillis)),
                 Bitmaps.filterBitmap(
-                        devices, deviceIndex -> registry.getFormerLeaseEndMillis(deviceIndex) > expiredMillis));
+                        devices,
+                        deviceIndex -> registry.getFormerLeaseEndMillis(deviceIndex) > expiredMillis
+                                || (mayHaveUnknownLeases && registry.hasFormerConnector(deviceIndex))));
         VendorGroups groups = registry.getVendorGroups();
         long maxLeaseMillis = ControlTiming.MAX_LEASE.toMillis();
         RoaringBitmap selected = filterLeased(equipment, expiredMillis - maxLeaseMillis);

@@ -117,6 +117,27 @@ class EquipmentReleasesTest {
         assertThat(isUnreleased("charger", elapsedMinutes)).isEqualTo(isExpected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true, 14, true", "true, true, 20, false", "true, false, 1, false", "false, true, 1, false"})
+    void countsALostCellsLeaseIfTheConnectorChangedBeforeTheRebuild(
+            boolean isRebuild, boolean hasFormerConnector, int elapsedMinutes, boolean isExpected) {
+        enrollCharger(isRebuild);
+        var enrollment = EnrollDevices.newBuilder();
+        enrollment
+                .addDevicesBuilder()
+                .setDeviceId("heater")
+                .setRatedWatts(4000)
+                .setHasFormerConnector(hasFormerConnector);
+        applyChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
+        if (isRebuild) {
+            applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.getDefaultInstance()));
+        }
+
+        observations.recordConfirmation(1, state.getShadows().getIndex(1));
+
+        assertThat(isUnreleased("heater", elapsedMinutes)).isEqualTo(isExpected);
+    }
+
     @Test
     void countsAnExemptDeviceThatJoinsACurtailedGroupUntilTheGroupIsReleased() {
         curtailCharger("g");
