@@ -75,13 +75,31 @@ Someone who made none of them compared each with its original script, by reading
 | `unrelated_columns_refuse_file` | Yes for its 17 columns. The address has as many values as a row, so a message that names its line is allowed |
 | `rebalancing_drains_a_region`, `faulty_meter_readings` | Yes. `confirm` only passes the guard, and the bounds are unchanged. But the first then delivers 2.6 times the capacity that the guard had forecast, which is not traced |
 | `home_energy_omits_unread_meter` | Yes, if the start precedes the event. Otherwise no row would be missing, and the script would fail |
-| `backup_of_disk_copy_credits_twice` | **No.** `archive restore` does not use the copy, so the bound cannot fail. The fix and its tests [went with the procedure](archive.md) in a857c13c, and the manual now forbids starting a site from copies. A copy's backup with `--ignore-archive` may credit twice again, and is untested |
+| `backup_of_disk_copy_credits_twice` | **No.** `archive restore` does not use the copy, so the bound cannot fail. The fix and its tests [went with the procedure](archive.md) in a857c13c, and the manual now forbids starting a site from copies. A copy's backup with `--ignore-archive` [does credit twice](#a-return-to-a-backup-of-disk-copies) |
 | `upgrade_diverges_replicas`, `moved_device_keeps_old_meter_range`, `battery_command_has_no_power_limit`, `second_upgrade_restores_abandoned_history` | Yes. Only the set-up or a path changed |
 | `election_skips_joint_consensus` | Yes. It still requires that the change has begun, that the leader has stepped down and that the vote is stored |
 | `openadr_deleted_event_resumes` | Yes, for a link that heals within the gap. A region that is still cut off resumes the deleted event, as P9 says |
 | `connector_misses_restored_nodes` | Yes, and stricter without the restart |
 | `premises_partitions_lost_in_archive_move` | Yes, if `archive status --verify` passes. Otherwise the script returns before its check, and the table does not say which occurred |
 | `shorter_retention_frees_no_full_disk` | Yes, for disks that readings fill. A disk that is already full must be enlarged, so the runbook promises less than the script did |
+
+### A return to a backup of disk copies
+
+At 4ddd67fe, we gave `backup_of_disk_copy_credits_twice` its trigger back. Both sites' disks are copied during the event LONG. EMERGENCY then takes LONG's devices, and publishes its result.
+Both sites are lost, started from the copies, backed up, and restored with `backup restore --ignore-archive`. The readings are imported again. The control takes an ordinary backup at the time of the copy. Each ran once.
+
+| Backup | LONG's verified Wh | LONG's true Wh | LONG's window ends at | `lost_period` |
+|---|---|---|---|---|
+| Of the copies | 2,008 | 1,373 | The start of the copies, which cancel their events | Absent |
+| Ordinary | 2,053 | 1,455 | The rebuild | From the backup on |
+
+**Both exceed the script's bound of 115%,** since LONG is credited for intervals that EMERGENCY's result had credited. So the copies are not the cause, and the deleted fix, which dated the gap from the copy, would not remove it.
+By reading, an interrupted event pays its commands until the rebuild, and excludes only the periods of the lost results that the center lists. `--ignore-archive` returns the center to the backup too, so it lists none.
+The restored ledger has each interval once. A home is paid twice if billing had paid the lost event, and `payment reconcile` runs with `--overpayments keep`; we did not run that step.
+
+The copies add one error: no `lost_period` warns of the gap, because `backup create` accepts a site that has been rolled back. The manual forbids starting a site from copies.
+
+We changed nothing. Crediting no interval of the gap would leave the devices that obeyed unpaid, in every return to a backup. The archive's list of results would settle it, but `--ignore-archive` exists for a lost archive.
 
 ## At a889b3c2
 
