@@ -6,7 +6,7 @@
 
 **Cause.** A row [omits a long row](long-row-in-missed-gap.md) of which the home missed the release for less than half, in a pause or an overrun, and did not say so. The ledger subtracted the device's whole shed, and the verifier still expected the omitted intervals.
 
-**Fix.** The ledger subtracts no shed of an interval that the premises row omits by that rule. Rows have `unsettled_intervals`, which are not expected, and `missed_release_sheds`, the shed of each interval of a missed release.
+**Fix.** The ledger subtracts no shed of an interval that the premises row omits by that rule. Rows have `unsettled_intervals`, which are not expected, and `missed_release_sheds`, the shed of each interval of a missed release. The console's proof, which had listed such a long row's shed, now omits it too.
 
 | Option | Verdict |
 |---|---|
@@ -16,4 +16,4 @@
 
 **Cost.** Two columns in manifest format 4, which are empty unless a release was missed. The whole shed is still subtracted if the device changed its home or program in the event, or if one of the two versions has an earlier format.
 
-**Tests.** `MissedReleasePaymentTest` and `UnsettledIntervalsTest`.
+**Tests.** `MissedReleasePaymentTest`, `UnsettledIntervalsTest` and `proof-intervals.test.js`.

@@ -53,7 +53,10 @@ export function listProofIntervals(
       const periodOffset = offset < 0 && end > 0 && windowCount > 0 ? 0 : offset;
       const isOverrun = offset >= windowCount && 2 * settledEnd >= offset + end;
       const period = isOverrun ? "Event" : (periods.find(([endOffset]) => periodOffset < endOffset)?.[1] ?? "Rebound");
-      const share = computeShare(row.participant, offset, end);
+      const isUnsettled =
+        offset < windowCount &&
+        row.missed_release?.unsettled_intervals.some((range) => range.start < end && offset < range.end);
+      const share = isUnsettled ? 0 : computeShare(row.participant, offset, end);
       const isExcluded = share === 0;
       const exclusions = [
         isExcluded && "Not credited to this event",
