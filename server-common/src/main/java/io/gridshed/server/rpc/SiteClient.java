@@ -16,6 +16,7 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -28,8 +29,8 @@ import java.util.stream.Stream;
 
 /**
  * Calls whichever node of a site answers. A call goes to the node that answered last; it is repeated on the next node
- * when that one is unavailable, and also sent there when no answer comes within the hedge delay. Requests must
- * therefore be idempotent. While the site is silent, the relays follow its last node.
+ * when that one is unavailable or does not list the caller, and also sent there when no answer comes within the hedge
+ * delay. Requests must therefore be idempotent. While the site is silent, the relays follow its last node.
  */
 public final class SiteClient implements SiteCaller {
     private static final Executor EXECUTOR =
@@ -76,7 +77,8 @@ public final class SiteClient implements SiteCaller {
      * @param request makes blocking calls on the given channel, which carries the deadline; it may run on several
      *     threads at once, and is interrupted when another attempt has answered
      * @throws StatusRuntimeException with UNAVAILABLE if no node answered within {@code timeout} (the request may still
-     *     have taken effect), or with the status of a node that rejected the request
+     *     have taken effect), with UNAUTHENTICATED if no node or relay lists the caller, or with the status of a node
+     *     that rejected the request
      */
     @Override
     public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
@@ -88,6 +90,7 @@ public final class SiteClient implements SiteCaller {
         for (int offset = 0; offset < allChannels.size(); offset++) {
             dueIndexes.add(isDirect(offset) ? (firstIndex + offset) % directChannels.size() : offset);
         }
+        Set<Integer> refusingIndexes = new HashSet<>();
         long nextAttemptNanos = System.nanoTime();
         try (var attempts = new HedgedAttempts<R>(EXECUTOR)) {
             while (!deadline.isExpired()) {
@@ -116,6 +119,12 @@ public final class SiteClient implements SiteCaller {
                     return completion.future().resultNow();
                 }
                 lastStatus = getRetryableStatus(completion.future().exceptionNow());
+                if (isCallerUnlisted(lastStatus)) {
+                    refusingIndexes.add(completion.nodeIndex());
+                    if (refusingIndexes.size() == allChannels.size()) {
+                        throw lastStatus.asRuntimeException();
+                    }
+                }
                 dueIndexes.add(completion.nodeIndex());
                 nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             }
@@ -150,11 +159,16 @@ public final class SiteClient implements SiteCaller {
     /** Returns the status of {@code failure}, or throws it if another node would fail alike. */
     private static Status getRetryableStatus(Throwable failure) {
         Status status = Status.fromThrowable(failure);
-        if (!isRetryable(status)) {
+        if (!isRetryable(status) && !isCallerUnlisted(status)) {
             Throwables.throwIfUnchecked(failure);
             throw status.asRuntimeException();
         }
         return status;
+    }
+
+    /** Each node judges the caller by its own topology, which can lag behind that of its site. */
+    private static boolean isCallerUnlisted(Status status) {
+        return status.getCode() == Status.Code.UNAUTHENTICATED;
     }
 
     static Channel applyDeadline(Channel channel, Deadline deadline) {

@@ -130,6 +130,35 @@ class SiteClientTest {
     }
 
     @Test
+    void skipsANodeWhoseTopologyLacksTheCaller() throws IOException {
+        startOutdatedServer("north-1");
+        startAnsweringServer("north-3");
+
+        assertThat(getName(secrets, LONG_TIMEOUT)).isEqualTo("north-3");
+    }
+
+    @Test
+    void callsThroughAPeerIfNoNodeListsTheCaller() throws IOException {
+        startAnsweringServer("north-1");
+        startOutdatedServer("north-2");
+        startRelayAndRemoveRoute(false);
+
+        assertThat(getName(secrets, LONG_TIMEOUT)).isEqualTo("north-1");
+    }
+
+    @Test
+    void reportsThatNoNodeOrRelayListsTheCaller() throws IOException {
+        for (String nodeId : List.of("north-1", "north-2", "north-3")) {
+            startOutdatedServer(nodeId);
+        }
+        config = config.withNodes(config.nodes().stream()
+                .filter(node -> !node.isCenter() || node.id().equals("center-1"))
+                .toList());
+
+        assertThatThrownBy(() -> getName(secrets, LONG_TIMEOUT)).hasMessage("UNAUTHENTICATED");
+    }
+
+    @Test
     void reportsARejectionWithoutRetrying() throws IOException {
         startServer("north-1", (_, response) -> response.onError(Status.NOT_FOUND.asException()));
 
@@ -220,6 +249,10 @@ class SiteClientTest {
         var newSecrets = new ClusterSecrets(directory.resolve(name));
         SecretGenerator.generateSecrets(newSecrets, config, Instant.now());
         return newSecrets;
+    }
+
+    private void startOutdatedServer(String nodeId) throws IOException {
+        startServer(nodeId, (_, response) -> response.onError(Status.UNAUTHENTICATED.asException()));
     }
 
     private void startAnsweringServer(String nodeId) throws IOException {
