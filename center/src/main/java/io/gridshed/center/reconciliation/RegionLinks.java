@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class RegionLinks {
     private static final Logger LOG = LoggerFactory.getLogger(RegionLinks.class);
 
+    private final String localNodeId;
     private final LiveConfig liveConfig;
     private volatile ImmutableMap<String, RegionLink> links = ImmutableMap.of();
 
@@ -38,6 +39,7 @@ public final class RegionLinks {
             SortedMap<String, R> byRegion, List<String> unreachableRegions, List<String> overloadedRegions) {}
 
     public RegionLinks(NodeContext context, Duration callTimeout) {
+        localNodeId = context.node().id();
         liveConfig = context.liveConfig();
         liveConfig.forEachRegion(region -> addLink(
                 new RegionLink(region, context.channels().getSiteClient(region), context.timeSource(), callTimeout)));
@@ -53,6 +55,10 @@ public final class RegionLinks {
     /** Calls {@code listener} once for the link of each present or future region. */
     public void forEachLink(Consumer<RegionLink> listener) {
         liveConfig.forEachRegion(region -> listener.accept(getLink(region)));
+    }
+
+    public String getLocalNodeId() {
+        return localNodeId;
     }
 
     public List<RegionLink> listLinks() {

@@ -47,7 +47,9 @@ import io.gridshed.core.plan.PlanSolver;
 import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.TopologyRecord;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.server.log.LoggedTopology;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.StepViews;
@@ -579,13 +581,31 @@ public final class EventQuoter {
                 .setRevision(1)
                 .setWatts(draft.getTargetWatts())
                 .build();
-        return links.callRegions(
+        RegionLinks.Answers<CapacityQuote> quotes = links.callRegions(
                 regions,
                 link -> link.fetchQuote(EventTable.createSpec(draft, link.getRegion(), share))
                         .exceptionallyCompose(
                                 failure -> Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
                                         ? link.fetchQuote(EventTable.createSpec(draft, link.getRegion(), share))
                                         : CompletableFuture.failedFuture(failure)));
+        if (!quotes.unreachableRegions().isEmpty()) {
+            requireListedNode();
+        }
+        return quotes;
+    }
+
+    /**
+     * The regions refuse the calls of a replaced node, which must not commit that as a partition. They get the topology from the center's
+     * log, so a barrier after their refusal shows the replacement.
+     */
+    private void requireListedNode() {
+        TopologyRecord topology =
+                replica.readCurrentState(state -> state.getPolicies().getTopology());
+        if (topology.getVersion() > 0
+                && LoggedTopology.parseRecord(topology).removedNodeIds().contains(links.getLocalNodeId())) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "node=" + links.getLocalNodeId() + " has been replaced; try another");
+        }
     }
 
     private EventPreview.Region describeQuote(String region, EventScope scope, CapacityQuote quote, long shareWatts) {

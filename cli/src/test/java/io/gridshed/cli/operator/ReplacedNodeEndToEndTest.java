@@ -1,6 +1,7 @@
 package io.gridshed.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
@@ -11,6 +12,9 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.region.RegionNode;
 import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.region.proto.GetRegionStatusRequest;
+import io.gridshed.server.region.proto.RegionControlServiceGrpc;
+import io.gridshed.server.region.proto.RegionStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,12 +58,7 @@ class ReplacedNodeEndToEndTest {
                     "cluster add-node center-4 --replace center-3 --site center --host 127.0.0.1 --base-port",
                     findFreePorts());
             await().atMost(InProcessCluster.TIMEOUT).until(() -> !isReady(cluster, replaced));
-            String[] creation = {
-                "-H",
-                "Idempotency-Key: emergency-1",
-                "-d",
-                "{\"event_id\": \"E1\", \"target_mw\": 1, \"duration_s\": 600, \"confirm\": true}"
-            };
+            String[] creation = createEventOptions();
 
             assertThat(callApi(cluster, replaced.node(), "/v1/events", creation))
                     .isEqualTo(503);
@@ -70,6 +69,42 @@ class ReplacedNodeEndToEndTest {
                 assertThat(callApi(cluster, replaced.node(), path)).as(path).isEqualTo(200);
             }
         }
+    }
+
+    /** The other voter is no majority, so center-2 stays ready. The region refuses its calls all the same. */
+    @Test
+    void aReplacedCenterNodeThatStillServesCommitsNoRefusal(@TempDir Path directory) throws Exception {
+        try (var cluster = new InProcessCluster(directory, List.of("north"), 300);
+                var closer = Closer.create()) {
+            NodeContext replaced = addCenterNode(cluster, "center-2", closer);
+            cluster.runForJson(
+                    "cluster add-node center-3 --replace center-2 --site center --host 127.0.0.1 --base-port",
+                    findFreePorts());
+            await().atMost(InProcessCluster.TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(() -> queryRegionStatus(replaced))
+                            .hasMessageContaining("does not list node=center-2"));
+
+            assertThat(callApi(cluster, replaced.node(), "/v1/events", createEventOptions()))
+                    .isEqualTo(503);
+
+            assertThat(callApi(cluster, cluster.config.getNode("center-1"), "/v1/events", createEventOptions()))
+                    .isEqualTo(200);
+        }
+    }
+
+    private static RegionStatus queryRegionStatus(NodeContext caller) {
+        return RegionControlServiceGrpc.newBlockingStub(
+                        caller.channels().getChannel("north-1", InProcessCluster.TIMEOUT))
+                .getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
+    }
+
+    private static String[] createEventOptions() {
+        return new String[] {
+            "-H",
+            "Idempotency-Key: emergency-1",
+            "-d",
+            "{\"event_id\": \"E1\", \"target_mw\": 1, \"duration_s\": 600, \"confirm\": true}"
+        };
     }
 
     private static NodeContext addCenterNode(InProcessCluster cluster, String nodeId, Closer closer)
