@@ -17,6 +17,9 @@ import java.util.TreeMap;
 
 /** Gives a restored center the newest revision of each event that any cell has. */
 record EventRecovery(EventTable events) {
+    /** A share is rounded at the center, and again when it is scaled here. */
+    private static final long ROUNDING_WATTS = 2;
+
     void mergeEvents(Map<String, RegionStateMachine> cells) {
         Map<String, Map<String, RegionEvent>> copiesByEventId = new LinkedHashMap<>();
         cells.forEach((region, cell) -> listUnsettledEvents(cell)
@@ -95,6 +98,7 @@ record EventRecovery(EventTable events) {
                 : share.toBuilder()
                         .setWatts(scaleWatts(share.getWatts(), event.getTargetWatts(), newest.getTotalTargetWatts()))
                         .build());
+        Map<String, Share> knownShares = Map.copyOf(shares);
         copiesByRegion.forEach((region, copy) -> {
             EventSpec spec = copy.getSpec();
             EventSpec whole = EventSteps.getWholeSpec(spec);
@@ -131,15 +135,70 @@ record EventRecovery(EventTable events) {
                                 .build());
             }
         });
+        restoreDeferredParts(knownShares, shares, newest.getTotalTargetWatts());
+        completeRebalance(knownShares, shares, newest.getRevision());
         shares.forEach((region, share) -> event.putShares(
                 region, share.toBuilder().setRevision(newest.getRevision()).build()));
         // The shares need not add up to the target, since a closed one misses later amends.
-        long targetWatts = newest.getTotalTargetWatts() > 0
-                ? newest.getTotalTargetWatts()
-                : shares.values().stream().mapToLong(Share::getWatts).sum();
-        events.putEvent(event.setTargetWatts(targetWatts)
+        long targetWatts = newest.getTotalTargetWatts() > 0 ? newest.getTotalTargetWatts() : sumWatts(shares);
+        EventRecord merged = event.setTargetWatts(targetWatts)
                 .setQuotedCapacityWatts(Math.max(event.getQuotedCapacityWatts(), (double) targetWatts))
-                .build());
+                .build();
+        // No delivery follows if every region has the newest revision.
+        events.putEvent(DeferredIncreases.grantIncreases(merged, merged.getAmendedValuesList()));
+    }
+
+    /**
+     * A cell holds only the granted part of a share. Defers the rest of each of {@code knownShares} again, as far as {@code shares} sum to
+     * less than those do, since a later revision may have moved it to another region.
+     */
+    private static void restoreDeferredParts(
+            Map<String, Share> knownShares, Map<String, Share> shares, long targetWatts) {
+        long missingWatts = sumWatts(knownShares) - sumWatts(shares);
+        for (var entry : shares.entrySet()) {
+            Share share = entry.getValue();
+            Share known = knownShares.getOrDefault(entry.getKey(), share);
+            long deferredWatts = Math.min(missingWatts, known.getWatts() - share.getWatts());
+            if (deferredWatts > 0
+                    && known.hasMaxTargetFraction()
+                    && !share.getIsOutOfScope()
+                    && !EventTable.isClosed(share)) {
+                entry.setValue(share.toBuilder()
+                        .setWatts(share.getWatts() + deferredWatts)
+                        .setMaxTargetFraction((double) share.getWatts() / Math.max(1, targetWatts))
+                        .build());
+                missingWatts -= deferredWatts;
+            }
+        }
+    }
+
+    /**
+     * A lost rebalance may have reached only some of its regions. The shares that lack {@code revision} take the difference from the sum of
+     * {@code knownShares}, in proportion. A closed share or a change of the regions in scope can explain a difference too, and prevents that.
+     */
+    private static void completeRebalance(Map<String, Share> knownShares, Map<String, Share> shares, int revision) {
+        long missingWatts = sumWatts(knownShares) - sumWatts(shares);
+        if (Math.abs(missingWatts) <= ROUNDING_WATTS * shares.size()
+                || shares.values().stream().anyMatch(EventTable::isClosed)
+                || !Maps.transformValues(knownShares, Share::getIsOutOfScope)
+                        .equals(Maps.transformValues(shares, Share::getIsOutOfScope))) {
+            return;
+        }
+        Map<String, Share> outdated = Map.copyOf(
+                Maps.filterValues(shares, share -> share.getAppliedRevision() < revision && !share.getIsOutOfScope()));
+        long outdatedWatts = sumWatts(outdated);
+        outdated.forEach((region, share) -> {
+            double fraction = outdatedWatts == 0 ? 1.0 / outdated.size() : (double) share.getWatts() / outdatedWatts;
+            shares.put(
+                    region,
+                    share.toBuilder()
+                            .setWatts(Math.max(0, share.getWatts() + Math.round(fraction * missingWatts)))
+                            .build());
+        });
+    }
+
+    private static long sumWatts(Map<String, Share> shares) {
+        return shares.values().stream().mapToLong(Share::getWatts).sum();
     }
 
     /** Returns a share of {@code oldTargetWatts} as an amend to {@code newTargetWatts} leaves it. A target of 0 is unknown. */
