@@ -1,13 +1,12 @@
 package io.gridshed.core.dispatch;
 
-import com.google.common.collect.EvictingQueue;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.ThermostatCounts;
 import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
-import java.util.Queue;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -19,7 +18,7 @@ final class ThermostatActivity {
     /** A thermostat that mostly runs has started at least once in this many preview intervals. */
     private static final double OBSERVATION_HOURS = 0.5;
 
-    /** A start is forgotten after this many parts of the observation, because a meter can fail later. */
+    /** A meter is suspect once it has reported in this many parts of the observation without a start. It can fail at any time. */
     private static final int OBSERVATION_PART_COUNT = 6;
 
     private static final double NEVER_RUNNING_FRACTION = 1.0 / 3;
@@ -30,8 +29,13 @@ final class ThermostatActivity {
     /** It keeps {@link #computeHiddenRatio} finite while no thermostat runs. */
     private static final double MINIMUM_VERIFIED_FRACTION = 0.1;
 
-    private final Queue<RoaringBitmap> earlierStartedDevices = EvictingQueue.create(OBSERVATION_PART_COUNT);
-    private RoaringBitmap startedDevices = new RoaringBitmap();
+    /** At index i: the devices that have reported in more than i completed parts since that of their last start. */
+    private final List<RoaringBitmap> idleByPartCount =
+            Stream.generate(RoaringBitmap::new).limit(OBSERVATION_PART_COUNT).toList();
+
+    private final RoaringBitmap idleInPart = new RoaringBitmap();
+    private final RoaringBitmap startedInPart = new RoaringBitmap();
+    private final RoaringBitmap startedDevices = new RoaringBitmap();
     private long partStartMillis = Long.MAX_VALUE;
     private long firstMillis = Long.MAX_VALUE;
 
@@ -61,24 +65,41 @@ final class ThermostatActivity {
         double observationMillis =
                 OBSERVATION_HOURS * settings.previewInterval().toMillis();
         partStartMillis = Math.min(partStartMillis, reports.nowMillis());
-        if (reports.nowMillis() - partStartMillis >= observationMillis / OBSERVATION_PART_COUNT) {
-            earlierStartedDevices.add(startedDevices);
-            startedDevices = new RoaringBitmap();
-            partStartMillis = reports.nowMillis();
+        long partMillis = Math.max(1, (long) (observationMillis / OBSERVATION_PART_COUNT));
+        long elapsedMillis = reports.nowMillis() - partStartMillis;
+        if (elapsedMillis >= partMillis) {
+            completePart();
+            partStartMillis = reports.nowMillis() - elapsedMillis % partMillis;
         }
+        idleInPart.or(idle.get());
+        startedInPart.or(running.get());
         startedDevices.or(running.get());
+        idleByPartCount.forEach(devices -> devices.andNot(running.get()));
         firstMillis = Math.min(firstMillis, reports.nowMillis());
         int runningCount = running.get().getCardinality();
         int reportingCount = runningCount + idle.get().getCardinality();
-        RoaringBitmap neverRunning = RoaringBitmap.andNot(idle.get(), startedDevices);
-        earlierStartedDevices.forEach(neverRunning::andNot);
-        aggregate.setControlThermostatCount(reportingCount).setUnverifiedThermostatCount(neverRunning.getCardinality());
+        RoaringBitmap neverRunning = RoaringBitmap.and(idle.get(), idleByPartCount.getLast());
+        aggregate
+                .setControlThermostatCount(reportingCount)
+                .setUnverifiedThermostatCount(
+                        RoaringBitmap.orCardinality(neverRunning, RoaringBitmap.andNot(idle.get(), startedDevices)));
         if (reports.nowMillis() - firstMillis >= observationMillis) {
             aggregate.setThermostats(ThermostatCounts.newBuilder()
                     .setRunningCount(runningCount)
                     .setReportingCount(reportingCount)
                     .setNeverRunningCount(neverRunning.getCardinality()));
         }
+    }
+
+    /** A part does not count for a device that was silent or no control throughout, since it may have run. */
+    private void completePart() {
+        idleInPart.andNot(startedInPart);
+        for (int index = OBSERVATION_PART_COUNT - 1; index > 0; index--) {
+            idleByPartCount.get(index).or(RoaringBitmap.and(idleByPartCount.get(index - 1), idleInPart));
+        }
+        idleByPartCount.getFirst().or(idleInPart);
+        idleInPart.clear();
+        startedInPart.clear();
     }
 
     /**
