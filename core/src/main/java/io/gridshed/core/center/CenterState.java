@@ -81,7 +81,11 @@ public final class CenterState {
     private boolean wasLastEntryGated;
 
     private final RestrictionTable restrictions;
-    private final FormerRegions formerRegions = new FormerRegions(directory, outbox, version);
+    private final FormerRegions formerRegions = new FormerRegions(
+            directory,
+            outbox,
+            version,
+            new AmbiguousGroups(directory, devices -> getRestrictions().filterRestrictedDevices(devices)));
     private final DeviceTransfers transfers;
     private final DeviceResender resender;
     private final Enrollment enrollment;
@@ -110,7 +114,7 @@ public final class CenterState {
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
         messages = new RegistryMessages(directory, coverage);
-        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage);
+        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, formerRegions);
         transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
         resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
         provisionalOwnership = new ProvisionalOwnership(directory, resender);

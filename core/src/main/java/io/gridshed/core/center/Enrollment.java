@@ -63,12 +63,13 @@ final class Enrollment {
         var outdatedInFormerRegions = new RoaringBitmap();
         List<String> skippedIds = new ArrayList<>();
         Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
+        Map<String, List<VendorGroup>> groupsByName = new HashMap<>();
         for (DeviceRecord device : addNewDevices(batch, enrolled)) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             String finalRegion = directory.getFinalRegion(index);
             DeviceRecord earlier = directory.getRecord(index);
             DeviceRecord merged = formerRegions.deriveFormerGroups(
-                    earlier, retainFields(device, earlier, batch.getRetainedFieldsList()));
+                    earlier, retainFields(device, earlier, batch.getRetainedFieldsList()), groupsByName);
             if ((!finalRegion.isEmpty() && !finalRegion.equals(region))
                     || hasEmptyComfortRange(merged)
                     || retainsLimitOfOtherType(earlier, merged, batch)) {

@@ -22,11 +22,13 @@ final class FormerRegions {
     private final DeviceDirectory directory;
     private final Outbox outbox;
     private final StateVersion version;
+    private final AmbiguousGroups ambiguousGroups;
 
     /** By region: every device that was ever released from it, or that it knows as a member of a vendor's group. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
-    FormerRegions(DeviceDirectory directory, Outbox outbox, StateVersion version) {
+    FormerRegions(DeviceDirectory directory, Outbox outbox, StateVersion version, AmbiguousGroups ambiguousGroups) {
+        this.ambiguousGroups = ambiguousGroups;
         this.version = version;
         this.directory = directory;
         this.outbox = outbox;
@@ -85,7 +87,9 @@ final class FormerRegions {
         }
         Map<String, RoaringBitmap> foreignByRegion = new TreeMap<>();
         VendorGroups groups = directory.getVendorGroups();
-        for (VendorGroup group : groups.groupRecipients(devices).keySet()) {
+        RoaringBitmap changed = ambiguousGroups.addGroupsOfOtherRegions(devices);
+        for (VendorGroup group :
+                groups.groupRecipients(RoaringBitmap.or(devices, changed)).keySet()) {
             RoaringBitmap members = groups.findRecipients(group);
             members.stream()
                     .filter(index -> directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED)
@@ -105,18 +109,32 @@ final class FormerRegions {
         });
     }
 
+    /** Tells the other regions whose groups may reach one of {@code devices}, which a restriction has just covered. */
+    void shareAmbiguousDevices(RoaringBitmap devices) {
+        RoaringBitmap changed = ambiguousGroups.addGroupsOfOtherRegions(
+                directory.getVendorGroups().filterAmbiguousDevices(devices));
+        shareVendorGroups("", changed);
+    }
+
     /** Returns whether a former region needs {@code updated}, because it counts the device among the members of a vendor's group. */
     boolean changesVendorGroup(DeviceRecord earlier, DeviceRecord updated) {
         return !version.isVersion5() && VendorGroups.haveDifferentGroups(earlier, updated);
     }
 
-    /** Returns {@code imported} with the groups of the connectors that the device has left. */
-    DeviceRecord deriveFormerGroups(DeviceRecord earlier, DeviceRecord imported) {
+    /**
+     * Returns {@code imported} with the groups of the connectors that the device has left.
+     *
+     * @param groupsByName a cache for one batch
+     */
+    DeviceRecord deriveFormerGroups(
+            DeviceRecord earlier, DeviceRecord imported, Map<String, List<VendorGroup>> groupsByName) {
         return version.isVersion5()
                 ? imported
                 : imported.toBuilder()
                         .clearFormerGroups()
-                        .addAllFormerGroups(FormerGroups.deriveGroups(earlier, imported.getConnector()))
+                        .addAllFormerGroups(FormerGroups.deriveGroups(
+                                ambiguousGroups.resolveBeforeImport(earlier, imported, groupsByName),
+                                imported.getConnector()))
                         .build();
     }
 

@@ -37,18 +37,21 @@ public final class RestrictionTable {
     private final Outbox outbox;
     private final EventTable events;
     private final RestrictionCoverage coverage;
+    private final FormerRegions formerRegions;
 
     RestrictionTable(
             DeviceDirectory directory,
             CellTable cells,
             Outbox outbox,
             EventTable events,
-            RestrictionCoverage coverage) {
+            RestrictionCoverage coverage,
+            FormerRegions formerRegions) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
         this.events = events;
         this.coverage = coverage;
+        this.formerRegions = formerRegions;
     }
 
     public Optional<RestrictionRecord> findRestriction(String restrictionId) {
@@ -119,6 +122,7 @@ public final class RestrictionTable {
         for (String region : cells.getRegions()) {
             sendRestriction(restriction, devices, region, regions.contains(region) ? requestId : "");
         }
+        formerRegions.shareAmbiguousDevices(devices);
         return Decisions.acceptForRegions(regions).toBuilder()
                 .setRestrictionId(restriction.getRestrictionId())
                 .build();
@@ -156,6 +160,7 @@ public final class RestrictionTable {
                 sendRestriction(restriction, devices, region, "");
             }
         }
+        formerRegions.shareAmbiguousDevices(devices);
     }
 
     /** Every region gets the removal, because a moved device may have carried the restriction there. */

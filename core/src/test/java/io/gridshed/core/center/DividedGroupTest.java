@@ -9,6 +9,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.VendorGroups;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region that has a member of a vendor's group knows all of its members, wherever they are. */
@@ -128,8 +130,96 @@ class DividedGroupTest {
 
         importDevice("d1", "south", "bolt", "");
         center.deliverAllItems();
+        assertThat(isCommandable("d0")).isFalse();
+
+        importDevice("d1", "south", "acme", "");
+        center.deliverAllItems();
 
         assertThat(isCommandable("d0")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "exempt move",
+                "move exempt",
+                "move exemptLocally",
+                "exempt clear",
+                "clear exempt",
+                "exempt regroup"
+            })
+    void excludesAGroupOfTheSameNameWhereverItIsAndAfterAnImport(String steps) {
+        convertAmbiguousGroups("north");
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "exempt" -> addExemption();
+                case "exemptLocally" -> {
+                    center.applyLocalAction("north", LocalAction.newBuilder().setAddRestriction(createExemption()));
+                    center.mergeLocalActions("north");
+                }
+                case "move" -> releaseDevice("d0", "south");
+                case "clear" -> importDevice("d1", "north", "", "");
+                default -> importDevice("d1", "north", "bolt", "h");
+            }
+            center.deliverAllItems();
+        }
+        assertThat(isCommandable("d0")).isFalse();
+        center.restoreCenter();
+        center.rebuildCell("north");
+        center.rebuildCell("south");
+        center.deliverAllItems();
+        assertThat(isCommandable("d0")).isFalse();
+
+        importDevice("d1", "north", "acme", "");
+        center.deliverAllItems();
+
+        assertThat(isCommandable("d0")).isTrue();
+    }
+
+    @Test
+    void excludesAGroupOfTheSameNameThatWasInAnotherRegionAtTheUpgrade() {
+        convertAmbiguousGroups("south");
+        assertThat(isCommandable("d0")).isTrue();
+
+        addExemption();
+        center.deliverAllItems();
+
+        assertThat(isCommandable("d0")).isFalse();
+    }
+
+    @Test
+    void excludesNoGroupOfTheSameNameForAnUnrestrictedDevice() {
+        convertAmbiguousGroups("north");
+        releaseDevice("d0", "south");
+        center.deliverAllItems();
+        assertThat(isCommandable("d0")).isTrue();
+
+        importDevice("d1", "north", "bolt", "h");
+        center.deliverAllItems();
+
+        assertThat(isCommandable("d0")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("Other regions learn of an ambiguous device only once the center has its restriction")
+    void excludesAGroupOfTheSameNameInAnotherRegionAtALocalExemption() {
+        convertAmbiguousGroups("south");
+
+        center.applyLocalAction("north", LocalAction.newBuilder().setAddRestriction(createExemption()));
+
+        assertThat(isCommandable("d0")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A change of an unrestricted device's group within its connector clears has_ambiguous_group")
+    void excludesAGroupOfTheFormerNameIfADeviceIsRegroupedBeforeItsExemption() {
+        convertAmbiguousGroups("north");
+        importDevice("d1", "north", "bolt", "h");
+
+        addExemption();
+        center.deliverAllItems();
+
+        assertThat(isCommandable("d0")).isFalse();
     }
 
     @Test
@@ -188,6 +278,26 @@ class DividedGroupTest {
         center.deliverAllItems();
     }
 
+    /** Device d1 of bolt may be in acme's group of d0. */
+    private void convertAmbiguousGroups(String acmeRegion) {
+        center.formatVersion = 5;
+        importDevice("d0", acmeRegion, "acme", "g");
+        importDevice("d1", "north", "bolt", "g");
+        center.deliverAllItems();
+        center.formatVersion = CenterState.FORMAT.currentVersion();
+        importDevice("d2", "north", "acme", "");
+        center.deliverAllItems();
+        center.archiveCenter();
+    }
+
+    private static Restriction.Builder createExemption() {
+        return Restriction.newBuilder().setRestrictionId("r1").addDeviceIds("d1");
+    }
+
+    private void addExemption() {
+        center.submitRequest(OperatorRequest.newBuilder().setAddRestriction(createExemption()));
+    }
+
     private void removeRestriction() {
         center.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("r1"));
         center.deliverAllItems();
@@ -195,11 +305,12 @@ class DividedGroupTest {
 
     /** Returns whether a device that is the only member of its group is eligible, and the group has no other recipient. */
     private boolean isCommandable(String deviceId) {
-        return listKnownMembers("north", deviceId).size() == 1
-                && center.getCell("north")
+        String region = center.findOwners(deviceId).getFirst();
+        return listKnownMembers(region, deviceId).size() == 1
+                && center.getCell(region)
                         .findEligibleDevices(
                                 EventSpec.newBuilder().setEventId("E1").build(), center.nowMillis + 3_600_000)
-                        .contains(center.getCellIndex("north", deviceId));
+                        .contains(center.getCellIndex(region, deviceId));
     }
 
     private void checkMembers() {
