@@ -12,8 +12,7 @@ It was still a member of the center's log, so it could commit the refusal. gRPC'
 
 **Cost.** A client that knows only the replaced node's address can no longer cancel through it. It lost that node at the successor's start anyway.
 
-**What remains.** By reading, a node notices its replacement up to a second after the regions, and serves on while the other voters are no majority without it, as in a center of two. An event that it takes meanwhile is still refused.
-Answering 503 to every quote that a region refuses for the caller would end that, but a region with an outdated topology would then block the events for all regions.
+**What remains.** A replaced node that still serves needed [another fix](replaced-center-node-that-still-serves.md).
 The node also logs errors for its refused calls, and exits with status 70 once it has left the log. Ratis stops a replica in the same way for a removal and for an error.
 
 **Tests.** `ReplacedNodeEndToEndTest.aReplacedCenterNodeLeavesAnEventToTheOtherNodes` got 409 before the fix, and `ProblemsTest` an internal error.
