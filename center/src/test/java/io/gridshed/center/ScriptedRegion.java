@@ -1,5 +1,6 @@
 package io.gridshed.center;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -49,6 +50,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     public volatile boolean isStatusFailing;
     public volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
+    public volatile boolean reportsRunningRevisions;
     /** The center then merges none, as in the time between a local action and its next status call. */
     public volatile boolean omitsLocalActionsFromStatus;
     /** Of an event to the region, and of its local actions to the center. */
@@ -118,6 +120,9 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                                                 .getEpoch())
                         .setLastCenterSequence(getLastSequence())
                         .addAllUnfinishedEventIds(Sets.difference(events.keySet(), endedEventIds))
+                        .putAllRunningEventRevisions(Maps.transformValues(
+                                Maps.filterValues(events, spec -> reportsRunningRevisions && !spec.getIsCancelled()),
+                                EventSpec::getRevision))
                         .setLastLocalActionSequence(
                                 eventCell == null || omitsLocalActionsFromStatus
                                         ? 0

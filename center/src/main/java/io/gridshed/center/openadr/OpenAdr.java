@@ -92,8 +92,9 @@ public final class OpenAdr implements AutoCloseable {
 
     private void startParts(Duration deliveryTimeout, TokenService tokens) {
         var events = new ServedEvents(replica, store, dispatcher, deliveryTimeout);
-        routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports, telemetryReports))
-                .createRoutes());
+        routes.addAll(
+                new OpenAdrRoutes(replica, store, events, new ServedReports(store, resultReports, telemetryReports))
+                        .createRoutes());
         routes.addAll(new TokenEndpoint(context, tokens::isTokenRevokedAfterBarrier).createRoutes());
 
         var schedules = new ServedSchedules(replica, dispatcher, events);

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.RollbackGuard;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.http.ProblemException;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
@@ -19,7 +22,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The server's routes for programs, events and reports. */
-record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports reports) {
+record OpenAdrRoutes(CenterReplica replica, ObjectStore store, ServedEvents events, ServedReports reports) {
 
     private static final Route.Content JSON_CONTENT = new Route.Content(MediaTypes.JSON, JsonNode.class);
     private static final int CREATED = 201;
@@ -149,7 +152,16 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
     private Route defineEventRoute(
             String method, String path, String summary, Route.JsonHandler<OpenAdrObject> handler) {
         return defineRoute(method, path, summary, request -> {
-            OpenAdrObject event = handler.handleRequest(request);
+            OpenAdrObject event;
+            try {
+                event = handler.handleRequest(request);
+            } catch (ProblemException e) {
+                // Clients take 404 for a cancel in effect.
+                RollbackGuard.checkNotRolledBack(replica);
+                throw e;
+            }
+            // A request that changes nothing in the center's state commits no entry.
+            RollbackGuard.checkNotRolledBack(replica);
             request.setResponseHeader(
                     "Gridshed-Revision", Integer.toString(event.getLink().getRevision()));
             request.setResponseHeader(

@@ -1,6 +1,7 @@
 package io.gridshed.center.reconciliation;
 
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.RollbackGuard;
 import io.gridshed.core.center.DecisionCopies;
 import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.replication.ArchiveScope;
@@ -21,6 +22,10 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
 
     /** The result is whether another site has the decision. */
     CompletableFuture<Boolean> protectDecision(DecisionCopy decision, Predicate<String> regionFilter) {
+        if (RollbackGuard.isRolledBack(replica)) {
+            // The restored center would adopt the events of the copy, which derive from an old state.
+            return CompletableFuture.completedFuture(false);
+        }
         return CompletableFuture.supplyAsync(() -> awaitProtection(decision, regionFilter), Thread::startVirtualThread);
     }
 

@@ -1,6 +1,7 @@
 package io.gridshed.center.reconciliation;
 
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.RollbackGuard;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventReconciliation;
 import io.gridshed.core.center.EventTable;
@@ -49,9 +50,27 @@ final class EventDeliverer {
         if (!replica.isLeader()) {
             return List.of();
         }
+        boolean isRolledBack = RollbackGuard.isRolledBack(replica, state);
         return EventReconciliation.listDeliveries(state).stream()
                 .filter(delivery -> !inFlight.contains(delivery))
+                .filter(delivery -> !isRolledBack || isSafeAfterRollback(delivery, state))
                 .toList();
+    }
+
+    /** A revision that derives from an old one would be ignored by the cell or, once its number is higher, undo the lost amends. */
+    private boolean isSafeAfterRollback(EventTable.Delivery delivery, CenterState state) {
+        String eventId = delivery.spec().getEventId();
+        int confirmedRevision = state.getEvents()
+                .findEvent(eventId)
+                .orElseThrow()
+                .getSharesOrThrow(delivery.region())
+                .getAppliedRevision();
+        return delivery.spec().getIsCancelled()
+                || links.listLinks().stream()
+                        .filter(link -> link.getRegion().equals(delivery.region()))
+                        .flatMap(link -> link.findRecentContact().stream())
+                        .anyMatch(contact ->
+                                contact.status().getRunningEventRevisionsOrDefault(eventId, 0) == confirmedRevision);
     }
 
     private void deliverEvent(EventTable.Delivery delivery) {

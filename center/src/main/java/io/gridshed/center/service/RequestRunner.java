@@ -7,6 +7,8 @@ import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.RollbackGuard;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
@@ -63,6 +65,42 @@ public final class RequestRunner {
      */
     public Decision commitRequest(
             Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
+        if (!RollbackGuard.isRolledBack(replica)) {
+            return decideRequest(caller, action, arguments, setOperation);
+        }
+        if (RollbackGuard.isAttempted(action)) {
+            attemptRequest(caller, action, arguments, setOperation);
+        }
+        throw RollbackGuard.createException();
+    }
+
+    /** As {@link #commitRequest}, for a record that depends on no state, and that a rolled-back center therefore accepts. */
+    public void commitRepeatableRecord(Caller caller, String action, Object arguments) {
+        decideRequest(caller, action, arguments, operation -> operation.setIsRepeatable(true));
+    }
+
+    /** Leaves the caller's key undecided, or the restored center would answer its replay with a decision on the old state. */
+    private void attemptRequest(
+            Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
+        var attempt = new Caller(caller.principal(), "attempt of " + caller.requestId(), caller.tokenId());
+        try {
+            decideRequest(attempt, action, arguments, setOperation.andThen(operation -> {
+                // An OpenADR revision can create an event.
+                if (operation.hasCreateEvent()) {
+                    throw RollbackGuard.createException();
+                }
+            }));
+        } catch (ProblemException | InvalidInputException e) {
+            LOG.info(
+                    "action={} with request_id={} failed on a rolled-back center: {}",
+                    action,
+                    caller.requestId(),
+                    e.getMessage());
+        }
+    }
+
+    private Decision decideRequest(
+            Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
         String detail = Mappers.JSON.valueToTree(arguments).toString();
         ByteString fingerprint = ByteString.copyFrom(
                 Hashing.sha256().hashString(action + " " + detail, UTF_8).asBytes());
@@ -113,7 +151,7 @@ public final class RequestRunner {
 
     /** Records an action that changes no state in the audit log, under a key of its own. */
     String recordAction(String principal, String action, Object arguments) {
-        return commitRequest(new Caller(principal, UUID.randomUUID().toString()), action, arguments, _ -> {})
+        return decideRequest(new Caller(principal, UUID.randomUUID().toString()), action, arguments, _ -> {})
                 .getRequestId();
     }
 
@@ -127,6 +165,8 @@ public final class RequestRunner {
         } else {
             replica.awaitCondition(timeout, isDelivered);
         }
+        // The rollback may have been detected since the commit.
+        RollbackGuard.checkNotRolledBack(replica);
         DeliveryProgress progress = replica.readState(state -> DeliveryProgress.computeProgress(decision, state));
         List<String> pendingRegions = progress.pendingRegions();
         if (pendingRegions.isEmpty()

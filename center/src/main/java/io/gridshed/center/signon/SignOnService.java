@@ -144,11 +144,8 @@ public final class SignOnService {
                 "A local token has no sign-in to end");
         String token = chains.callWithChain(request.refreshToken(), RefreshTokenChains.Chain::getNewestToken);
         new RequestRunner(replica)
-                .commitRequest(
-                        new Caller(principal.name(), getSignOutKey(token)),
-                        "sign_out",
-                        principal.name(),
-                        operation -> operation.setIsRepeatable(true));
+                .commitRepeatableRecord(
+                        new Caller(principal.name(), getSignOutKey(token)), "sign_out", principal.name());
         try {
             provider.revokeToken(new RefreshToken(token));
         } catch (ProblemException e) {

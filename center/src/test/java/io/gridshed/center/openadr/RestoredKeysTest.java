@@ -41,7 +41,7 @@ class RestoredKeysTest {
                         response -> response.outcome() == Outcome.ACKNOWLEDGED);
     }
 
-    private static void importDevice(TestCenter center) throws IOException {
+    static void importDevice(TestCenter center) throws IOException {
         var options = new FileUpload.Options(
                 new Caller("admin", "import"), "devices.csv", false, ColumnMapping.EMPTY, null, List.of());
         byte[] file = "device_id,region,device_type,rated_kw,home_id\nd1,north,thermostat,3,h1\n".getBytes(UTF_8);

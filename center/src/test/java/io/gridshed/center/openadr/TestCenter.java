@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.EventCell;
 import io.gridshed.center.ScriptedRegion;
@@ -40,6 +41,7 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.http.HttpServer;
@@ -90,6 +92,8 @@ final class TestCenter implements Closeable {
 
     /** If positive, the center's clock is ahead by this much, and no region has checked it. */
     volatile long uncheckedOffsetMillis;
+
+    volatile boolean conflictsWithArchive;
 
     private final AtomicLong epochMillis = new AtomicLong(START.toEpochMilli());
     private final Map<String, List<ResultVersion>> versionsByEventId = new ConcurrentHashMap<>();
@@ -252,6 +256,17 @@ final class TestCenter implements Closeable {
         leader.close();
     }
 
+    /** Starts a stopped center from {@code snapshot} alone, and waits until it has detected the rollback. */
+    void startOnOldDisk(Path snapshot) throws IOException {
+        var oldState = new CenterStateMachine(new ResultVersionChains());
+        oldState.restoreSnapshot(snapshot);
+        startLeader(oldState, new InMemoryLog(oldState), ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+    }
+
+    void stopLeader() throws IOException {
+        leader.close();
+    }
+
     /** Starts a stopped center from {@code backup} and the first region's state. */
     void restoreBackup(Path backup) throws IOException {
         var restored = new CenterStateMachine(new ResultVersionChains());
@@ -398,10 +413,20 @@ final class TestCenter implements Closeable {
     }
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
+        startLeader(stateMachine, newLog, ClusterHealth.RegionState.READY);
+    }
+
+    private void startLeader(
+            CenterStateMachine stateMachine, InMemoryLog newLog, ClusterHealth.RegionState expectedState) {
         log = newLog;
         leaderState = stateMachine;
         leader = Closer.create();
-        replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), regionNames);
+        ReplicatedLog observedLog = Reflection.newProxy(
+                ReplicatedLog.class,
+                (_, method, arguments) -> method.getName().equals("conflictsWithArchive")
+                        ? conflictsWithArchive
+                        : method.invoke(newLog, arguments));
+        replica = CenterReplica.createReplica(stateMachine, observedLog, context.timeSource(), regionNames);
         var links = new RegionLinks(context, TIMEOUT);
         leader.register(Reconciler.startReconciler(
                 context, context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);
@@ -409,7 +434,7 @@ final class TestCenter implements Closeable {
         var settings = new CenterSettings(
                 TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000);
         services = CenterServices.createServices(context, settings, replica, links);
-        waitUntil().until(() -> services.regions().getRegionHealth("north").state() == ClusterHealth.RegionState.READY);
+        waitUntil().until(() -> services.regions().getRegionHealth("north").state() == expectedState);
         OpenAdr openAdr = OpenAdr.startOpenAdr(
                 context,
                 settings,

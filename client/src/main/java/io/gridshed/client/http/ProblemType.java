@@ -17,7 +17,8 @@ public enum ProblemType {
     INTERNAL_ERROR(500, "Internal error"),
     UNAVAILABLE(503, "The service is unavailable"),
     PENDING(503, "The change is committed, but not yet in effect in every region"),
-    OUTCOME_UNKNOWN(504, "The outcome of the request is unknown");
+    OUTCOME_UNKNOWN(504, "The outcome of the request is unknown"),
+    CENTER_ROLLED_BACK(504, "The outcome of the request is unknown until the center is restored");
 
     private final int statusCode;
     private final String title;

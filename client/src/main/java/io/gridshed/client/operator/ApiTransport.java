@@ -251,7 +251,9 @@ final class ApiTransport implements AutoCloseable {
 
     /** Goes by the status, because a proxy's response has no problem type. */
     private static boolean isRetryable(Problem problem) {
-        return RETRYABLE_STATUS_CODES.contains(problem.status()) && !problem.hasType(ProblemType.PENDING);
+        return RETRYABLE_STATUS_CODES.contains(problem.status())
+                && !problem.hasType(ProblemType.PENDING)
+                && !problem.hasType(ProblemType.CENTER_ROLLED_BACK);
     }
 
     private Request.Builder buildRequest(URI node, ApiRequest request) {

@@ -72,11 +72,23 @@ public final class CellTable {
                 .build());
     }
 
-    /** The first rollback stays until the cell is replaced. */
+    /** The first rollback stays until the cell is replaced, or for that of the center until its restore. */
     void recordRollback(String region, Rollback rollback) {
         if (getCell(region).getRollback() == Rollback.ROLLBACK_NONE) {
             putCell(getCell(region).toBuilder().setRollback(rollback).build());
         }
+    }
+
+    /** Returns whether a cell has shown a change that the center had lost. */
+    public boolean hasCenterRollback() {
+        return cells.values().stream().anyMatch(cell -> cell.getRollback() == Rollback.ROLLBACK_CENTER);
+    }
+
+    /** For a restore, which takes the lost changes from the cells. */
+    void clearCenterRollback() {
+        cells.replaceAll((_, cell) -> cell.getRollback() == Rollback.ROLLBACK_CENTER
+                ? cell.toBuilder().clearRollback().build()
+                : cell);
     }
 
     long drawEpoch() {
