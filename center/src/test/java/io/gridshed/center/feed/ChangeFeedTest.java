@@ -66,6 +66,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     private static final int HOME_COUNT = 2500;
@@ -367,6 +368,23 @@ class ChangeFeedTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Each change lists the homes that are in the scope at its own time",
+            withExceptions = AssertionError.class)
+    void announcesTheEndToAHomeWhoseDeviceHasLeftTheScope() {
+        EventRecord event = createEvent(
+                "E1", nowMillis, EventScope.newBuilder().addFeeders("f0").build());
+        publisher.publishEventChanges();
+        verify(listHomeIds(FeedChange.Type.EVENT_STARTED).contains("h0"), "home_id=h0 got no start");
+
+        importDevice("d0", "h0", "f1");
+        publishTwice(getEvent("E1"), event.getEndMillis());
+
+        verify(listHomeIds(FeedChange.Type.EVENT_ENDED).contains("h2"), "home_id=h2 got no end");
+        assertThat(listHomeIds(FeedChange.Type.EVENT_ENDED)).contains("h0");
+    }
+
+    @Test
     void announcesNoStartOfAnEventThatWasSetToZero() {
         long startMillis = nowMillis + HOUR_MILLIS;
         createEvent("E1", startMillis);
@@ -481,6 +499,13 @@ class ChangeFeedTest {
                 .orElseThrow();
         replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));
         replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));
+    }
+
+    private List<String> listHomeIds(FeedChange.Type type) {
+        return readFeed().stream()
+                .filter(item -> item.type() == type)
+                .flatMap(item -> requireNonNull(item.homeIds()).stream())
+                .toList();
     }
 
     private List<FeedChange> readFeed() {
