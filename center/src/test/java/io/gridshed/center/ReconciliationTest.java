@@ -458,11 +458,9 @@ class ReconciliationTest {
 
         waitForState("north", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
         waitForState("south", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
-        assertThat(shortTimeoutServices
-                        .programs()
-                        .putProgram(createCaller("new"), "new", limits)
-                        .pendingRegions())
-                .containsExactly("north", "south");
+        assertThatThrownBy(() -> services.programs().putProgram(createCaller("new"), "new", limits))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("The center has lost committed changes");
     }
 
     @Test

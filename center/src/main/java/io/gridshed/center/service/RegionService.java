@@ -189,8 +189,8 @@ public final class RegionService {
             case CELL_ROLLED_BACK ->
                 "The cell has lost confirmed changes, as after a start from old disks. Restore it from the archive.";
             case CENTER_ROLLED_BACK ->
-                "The center has lost delivered changes, as after a start from old disks. Registry changes stay"
-                        + " pending. Restore the center from the archive.";
+                "The center has lost delivered changes, as after a start from old disks. It confirms no request."
+                        + " Cancel and exempt at the region's own API, and restore the center from the archive.";
         };
     }
 }
