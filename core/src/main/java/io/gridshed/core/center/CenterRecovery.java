@@ -144,6 +144,7 @@ public final class CenterRecovery {
 
     private void fenceCell(String region) {
         CellTable cells = center.getCells();
+        cells.clearCenterRollback();
         CellRecord.Builder cell = cells.getCell(region).toBuilder().setRestoreEpoch(cells.drawEpoch());
         if (wasCellLost(region)) {
             cell.setWasLostWithCenter(true);
