@@ -26,6 +26,7 @@ import io.gridshed.protocol.message.MeteringKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,6 +49,9 @@ import org.roaringbitmap.RoaringBitmap;
  * row or else the saved one.
  */
 final class EventRoster {
+    /** The draw reads the homes before its round commits, so it can miss a change of home that precedes that round by this long. */
+    private static final long MAX_DRAW_AGE_MILLIS = Duration.ofMinutes(1).toMillis();
+
     private record EligibleSet(long logIndex, RoaringBitmap devices) {}
 
     /** A device's records, with the one that applies to format version 5, if that left one. */
@@ -69,6 +73,9 @@ final class EventRoster {
     private final long firstLogIndex;
 
     private final long beginMillis;
+
+    /** The earliest time at which the first draw can have read the homes. */
+    private final long drawMillis;
 
     /** The last log index that the roster's entries do not describe; 0 if they describe the whole event. */
     private final long migratedLogIndex;
@@ -118,6 +125,12 @@ final class EventRoster {
                         entries.stream().mapToLong(RosterEntry::getLogIndex))
                 .min()
                 .orElse(0);
+        drawMillis = event.changes().stream()
+                .filter(change ->
+                        migratedLogIndex == 0 && !change.addedDevices().isEmpty())
+                .mapToLong(change -> change.timeMillis() - MAX_DRAW_AGE_MILLIS)
+                .min()
+                .orElse(Long.MAX_VALUE);
         beginMillis = EventWindow.computeWindow(event, /* intervalSeconds= */ 1).rampInStartMillis();
     }
 
@@ -147,11 +160,15 @@ final class EventRoster {
         return migratedLogIndex > 0;
     }
 
-    /** Returns false if no participant's record has changed since the first selection or roster entry. */
+    /** Returns false if no participant's record has changed since the first draw or roster entry. */
     boolean hasChangedRecords() {
         return !participants.isEmpty()
                 && registry.streamEarlierRecords(participants.first(), participants.last() + 1)
-                        .anyMatch(earlier -> earlier.getEndLogIndex() >= firstLogIndex);
+                        .anyMatch(this::isReplacedAfterDraw);
+    }
+
+    private boolean isReplacedAfterDraw(EarlierRecord earlier) {
+        return earlier.getEndLogIndex() >= firstLogIndex || earlier.getEndMillis() >= drawMillis;
     }
 
     /**
@@ -171,8 +188,10 @@ final class EventRoster {
         if (presentRecords.isEmpty()) {
             return members;
         }
-        Map<Integer, List<EarlierRecord>> earlierRecords = registry.streamEarlierRecords(
-                        firstIndex, firstIndex + PAGE_SIZE)
+        List<EarlierRecord> replacedRecords = registry.streamEarlierRecords(firstIndex, firstIndex + PAGE_SIZE)
+                .filter(this::isReplacedAfterDraw)
+                .toList();
+        Map<Integer, List<EarlierRecord>> earlierRecords = replacedRecords.stream()
                 .filter(earlier -> earlier.getEndLogIndex() >= firstLogIndex)
                 .collect(Collectors.groupingBy(EarlierRecord::getDeviceIndex));
         Int2ObjectMap<DeviceRecord> migratedRecords = new Int2ObjectOpenHashMap<>();
@@ -199,6 +218,18 @@ final class EventRoster {
                                     earlierRecords.getOrDefault(deviceIndex, List.of()),
                                     present.getValue(),
                                     migratedRecords.get(deviceIndex))));
+        }
+        for (EarlierRecord drawn : replacedRecords) {
+            RosterMember member = members.get(drawn.getDeviceIndex());
+            if (member != null
+                    && drawn.getEndLogIndex() < firstLogIndex
+                    && !drawn.getDevice()
+                            .getHomeId()
+                            .equals(member.enrollments().getFirst().record().getHomeId())) {
+                members.put(
+                        drawn.getDeviceIndex(),
+                        new RosterMember(member.enrollments(), /* hasChangedHome= */ true, member.absentIntervals()));
+            }
         }
         return members;
     }

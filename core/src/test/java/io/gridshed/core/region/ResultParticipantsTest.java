@@ -417,6 +417,18 @@ class ResultParticipantsTest {
         assertThat(listRows("A")).containsExactly("d0 h0 treated", "d2 h1 control", "d3 h1 control");
     }
 
+    /** The case of simulation seed 9100007. */
+    @Test
+    void keepsAHomeInOneArmIfAControlJoinsItBetweenTheDrawAndItsCommit() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        var round = planSurveyedRound("A", 4, 0, 0, 1);
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(2).setHomeId("h0").build()));
+        region.applyRound(round);
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d1 h0 treated", "d3 h1 control");
+    }
+
     @Test
     void keepsAHomeInOneArmIfAControlJoinsItBeforeTheBegin() {
         region.deliverEvent(createTimedSpec("A", 5, 10));
