@@ -26,7 +26,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A center from an old copy of its archive repeats a payment run](old-archive-reuses-run-number.md)
 - [A center node with a fast clock acknowledged `cancel-all` and cancelled nothing](cancel-all-on-fast-center-clock.md)
 - [A center node with a fast clock acknowledged an amendment without effect](openadr-unchecked-clock.md)
+- [A center on old disks acknowledged a cancel and an amend that had no effect](rolled-back-center-acknowledges-requests.md)
 - [A change of connector lost the former vendor's late readings](connector-change-loses-readings.md)
+- [A change of home during the first draw left a control in a treated home](home-change-during-draw.md)
 - [A change of method after retention destroyed an event's baselines](method-change-after-retention.md)
 - [A change of type kept the old type's limits](type-change-keeps-limits.md)
 - [A changed season start erased counts, or reset none](season-start-and-counts.md)
@@ -67,6 +69,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A device that was offline during its move stayed charged](offline-move-stays-charged.md)
 - [A device's new region acknowledged an exemption under the former region's lease](new-region-ignores-former-lease.md)
 - [A device's row was reported as counted while a longer row counted](hidden-row-reported-as-counted.md)
+- [A device's shed was taken from a premises figure that omitted it](omitted-shed-taken-from-premises.md)
 - [A device's status ended before the ramp that it was in](status-omits-ramp-of-displacing-event.md)
 - [A disk with slow fsyncs throttled readings to a few kB/s](slow-fsync-throttles-readings.md)
 - [A dispatch from "now" was cut once the previous interval of 0 had elapsed](dispatch-after-elapsed-zero-cut.md)
@@ -151,11 +154,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A raised duration limit made a new leader replace devices early](raised-limit-rotates-early.md)
 - [A rate for `default` changed the program `Default`](program-name-prefers-another-case.md)
 - [A rate for a program's name in another letter case paid nobody](program-name-in-another-case.md)
+- [A rate's name defined a second program](rate-name-defines-second-program.md)
 - [A reading for a missing interval was reported as repeated](gap-reading-reported-as-repeated.md)
 - [A readings file with two energy columns lost rows](second-energy-column-ignored.md)
 - [A rebalanced share exceeded the approval threshold](rebalanced-share-counts-twice.md)
 - [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
 - [A rebuilt cell did not know when it had owned a device](rebuilt-cell-forgets-moves.md)
+- [A rebuilt cell forgot that a device had left its connector](rebuilt-cell-forgets-former-connector.md)
 - [A rebuilt cell never settled an event that resumed in it](rebuilt-cell-never-settles-resumed-event.md)
 - [A rebuilt cell redirected a curtailed device without releasing it](rebuilt-cell-redirects-before-release.md)
 - [A reconciliation deducts a correction twice, or hides an overpayment](reconcile-misreads-billed-amounts.md)
@@ -184,12 +189,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A renamed group's curtailment was served after the import's acknowledgement](renamed-group-served-after-acknowledgement.md)
 - [A repeated restore with data loss swaps two devices' readings](repeated-lossy-restore-swaps-readings.md)
 - [A replaced center node refused an emergency for good, and answered 500](replaced-center-node-refuses-event.md)
+- [A replaced center node that still served refused an emergency for good](replaced-center-node-that-still-serves.md)
 - [A replaced meter without an end leaves its home unmeasured (open)](replaced-meter-without-end.md)
 - [A replaced node served its devices for another minute](replaced-node-keeps-serving.md)
 - [A replacement during a partition shed 150% of the target](openadr-replacement-doubles-share.md)
 - [A replacement restarted `open_ended_duration`](openadr-open-ended-bound-restarts.md)
 - [A replay failed after an amend had added a region](replay-after-added-region.md)
 - [A replayed change of method undid a later one](method-change-replay.md)
+- [A replayed exemption was acknowledged for a restored region that lacked it](replay-acknowledges-partial-exemption.md)
 - [A report was posted again while the server was still storing it](openadr-report-posted-twice.md)
 - [A request could give a number for a named value](number-accepted-for-name.md)
 - [A resource of 620,000 homes could not be exported](large-resource-has-no-settlement.md)
@@ -211,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restore that no region witnesses repeats a payment run](restore-without-witness-pays-twice.md)
 - [A restored center accepted an amend that it had answered as refused](restored-center-accepts-refused-amend.md)
 - [A restored center changed an acknowledged target](restored-center-changes-target.md)
+- [A restored center forgot the deferred part of a share](restored-center-forgets-deferred-share.md)
 - [A restored center left a period in which no region owned a device's readings](period-without-owner-after-restore.md)
 - [A restored center listed an exemption that its region lacked](restored-center-lists-removed-exemption.md)
 - [A restored center reopens a cancelled request, and forgets details of others](restored-center-reopens-held-request.md)
@@ -278,6 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A wrapped NEM12 record was refused if a line started with a value such as 200](nem12-value-equals-record-type.md)
 - [A wrong clock began the next season for good](unconfirmed-time-starts-season.md)
 - [After a change of home, another home was paid](past-follows-present-registry.md)
+- [After a failed mount, the center acknowledged imports and could not be restored](failed-mount-blocks-center-restore.md)
 - [After a healed partition, two followers could not elect a leader](no-election-after-healed-partition.md)
 - [After a large decrease, rounds curtailed more homes](large-decrease-curtails-again.md)
 - [After a large decrease, the shed rose again on loads that do not rebound](decrease-reserve-without-rebound.md)
@@ -285,6 +294,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [After a rebuild, no region owned a part of a device's history](rebuild-leaves-time-without-owner.md)
 - [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
 - [After a restore, an OpenADR vendor's normal state acknowledged an exemption](restored-cell-trusts-normal-state.md)
+- [After an earlier restore, `backup restore` discarded the backup's changes](backup-restore-ignores-fork.md)
 - [After an upgrade, the feed announced an event to a region that had cancelled it](upgrade-announces-cancelled-region-again.md)
 - [Amends restarted a duration limit, or used it up](amend-restarts-duration-limit.md)
 - [An OpenADR event of 44df8a5a escaped an operator's earlier end](released-link-escapes-operators-end.md)
@@ -292,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated](openadr-secret-of-first-release.md)
 - [An accepted loss covers readable chunks and later damage](accepted-loss-covers-whole-file.md)
 - [An accepted loss of old readings fails every later backup](accepted-loss-fails-every-backup.md)
+- [An added center node took a healthy region for cut off](added-center-node-stops-at-outdated-node.md)
 - [An added region had a ramp share of 1 W a minute](added-region-has-no-ramp-share.md)
 - [An added voter became ready only after an append's timeout](added-voter-waits-for-timeout.md)
 - [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
@@ -333,6 +344,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An event's own action distorted other previews](own-action-distorts-previews.md)
 - [An event's status omitted the leases of a lost cell](release-count-omits-lost-leases.md)
 - [An exempt device with an ambiguous group lost its protection at its move or removal](ambiguous-member-leaves-region.md)
+- [An exempt device with an ambiguous group was curtailed by another region, or after an import](ambiguous-group-leaves-exempt-member.md)
 - [An exemption is acknowledged while equipment holds a curtailment](exemption-acknowledged-before-equipment-release.md)
 - [An exemption missed a second enrolled spelling of its home](exemption-misses-enrolled-spelling.md)
 - [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
@@ -394,6 +406,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [False statements about exemptions, homes and results](console-false-records.md)
 - [Feeder excesses were understated, and cut to ten](feeder-excesses-understated.md)
 - [Groups of two vendors with one name count as one](group-name-shared-by-vendors.md)
+- [Healthy thermostats raised the alarm for dead meters after an outage](dead-meter-alarm-after-outage.md)
 - [Homes in two regions lowered a premises total](two-region-homes-lower-premises-total.md)
 - [Homes under `Account` and a life-support code under `LSE` were ignored](home-column-under-another-name.md)
 - [Idle connections keep a vendor from polling](vtn-idle-connections-block-polls.md)
@@ -505,6 +518,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The interval of a move was unpaid if its reading reached the former region, or after two moves](ceded-reading-stays-at-source.md)
 - [The last message of a long charge closed the connection at each attempt](long-charge-closes-connection.md)
 - [The live interval missed the true shed](live-interval-too-narrow.md)
+- [The manual lacked a step of a restore on new hosts, and of going back to an earlier release](restore-steps-missing-from-manual.md)
 - [The manual's `openssl` check rejected manifests after a rotation of the results key](openssl-check-after-key-rotation.md)
 - [The measured shed was stale before a begin](stale-shed-before-a-begin.md)
 - [The old center answers with status 500 during an upgrade](old-center-answers-500.md)
