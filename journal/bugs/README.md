@@ -56,6 +56,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A cut export looks complete](truncated-export-looks-complete.md)
 - [A cut-off cell on old disks keeps curtailing](old-disks-keep-curtailing.md)
 - [A cut-off region did not resume after a long gap](cut-off-region-does-not-resume.md)
+- [A cut-off region's list of exemptions timed out](exemption-list-waits-per-event.md)
 - [A daily total or an empty temperature refused a whole file](daily-totals-and-weather-gaps-refuse-file.md)
 - [A delayed report outranked one that was taken under a later command](delayed-report-outranks-newer-state.md)
 - [A device could set the store's marker bits](device-sets-reading-markers.md)
@@ -133,6 +134,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A moved feeder hid the shed of its former region](moved-feeder-hides-shed.md)
 - [A narrower scope exceeded the approval threshold, or waited for an approver](narrower-scope-exceeds-threshold.md)
 - [A narrower scope waited for approval](narrower-scope-waits-for-approval.md)
+- [A new dispatch was taken for a late shortening, and shed nothing](new-dispatch-taken-for-shortening.md)
 - [A new generation depends on unchecked chunks, and a restart can lose the archive's end](archive-reuses-earlier-chunks.md)
 - [A new leader that was behind in applying stopped its site](new-leader-behind-in-applying.md)
 - [A new priority cut the shed under a program's rest](openadr-replacement-starts-rest.md)

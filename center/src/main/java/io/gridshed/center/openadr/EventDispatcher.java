@@ -251,8 +251,11 @@ record EventDispatcher(
             List<EventStep> sheds = listShedSteps(steps);
             boolean isRepeated = Collections.indexOfSubList(sheds, storedSheds) == 0
                     || isLateShortening(sheds, storedSheds, writtenMillis);
-            return !isRepeated
+            boolean isNew = !isRepeated
                     || (sheds.size() > storedSheds.size() && !planner.shedsAfter(anchorMillis, writtenMillis));
+            if (isNew || writtenMillis < storedSteps.getLast().getEndMillis()) {
+                return isNew;
+            }
         }
         checkInput(
                 planner.shedsAfter(anchorMillis, nowMillis)
@@ -265,16 +268,20 @@ record EventDispatcher(
         return false;
     }
 
-    /** Returns whether {@code sheds} begin with the values of {@code storedSheds}, none later, and those ended just before {@code writtenMillis}. */
+    /** Returns whether {@code sheds} only shorten {@code storedSheds}, which ended just before {@code writtenMillis}, and at most append future ones. */
     private static boolean isLateShortening(List<EventStep> sheds, List<EventStep> storedSheds, long writtenMillis) {
         return writtenMillis - storedSheds.getLast().getEndMillis() <= MAX_SHORTENING_DELAY_MILLIS
+                && !sheds.isEmpty()
+                && sheds.getFirst().getStartMillis() == storedSheds.getFirst().getStartMillis()
+                && sheds.stream().skip(storedSheds.size()).allMatch(shed -> shed.getStartMillis() >= writtenMillis)
                 && IntStream.range(0, Math.min(sheds.size(), storedSheds.size()))
                         .allMatch(index -> {
                             EventStep shed = sheds.get(index);
                             EventStep stored = storedSheds.get(index);
                             return shed.getWatts() == stored.getWatts()
                                     && shed.getStartMillis() <= stored.getStartMillis()
-                                    && shed.getEndMillis() <= stored.getEndMillis();
+                                    && shed.getEndMillis() - shed.getStartMillis()
+                                            <= stored.getEndMillis() - stored.getStartMillis();
                         });
     }
 

@@ -17,9 +17,11 @@ import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.server.registry.EquipmentQuery;
 import io.gridshed.server.registry.UnreleasedRegions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -53,7 +55,7 @@ record EquipmentCheck(ConnectorService connectors) {
         Map<String, RoaringBitmap> devicesByRegion = groupByRegion(equipment);
         skippedRegions.forEach(devicesByRegion::remove);
         return devicesByRegion.entrySet().stream()
-                .filter(entry -> !fetchUnreleased(entry.getKey(), entry.getValue(), eventId)
+                .filter(entry -> !fetchUnreleased(entry.getKey(), entry.getValue(), eventId, new HashSet<>())
                         .isEmpty())
                 .map(Map.Entry::getKey)
                 .toList();
@@ -61,11 +63,13 @@ record EquipmentCheck(ConnectorService connectors) {
 
     /** Returns, by restriction, the regions that owe its equipment a release or do not answer. */
     SetMultimap<String, String> findUnreleasedRegions(List<Restriction> restrictions) {
+        Set<String> silentRegions = new HashSet<>();
         return UnreleasedRegions.findByRestriction(
                 restrictions,
                 group -> Maps.toMap(Lists.transform(group, Restriction::getRestrictionId), this::findEquipment),
                 (equipment, eventId) -> Maps.transformEntries(
-                        groupByRegion(equipment), (region, devices) -> fetchUnreleased(region, devices, eventId)));
+                        groupByRegion(equipment),
+                        (region, devices) -> fetchUnreleased(region, devices, eventId, silentRegions)));
     }
 
     private RoaringBitmap findEquipment(String restrictionId) {
@@ -102,11 +106,14 @@ record EquipmentCheck(ConnectorService connectors) {
     }
 
     /** Returns all of {@code devices} if the region does not answer. */
-    private RoaringBitmap fetchUnreleased(String region, RoaringBitmap devices, String eventId) {
+    private RoaringBitmap fetchUnreleased(
+            String region, RoaringBitmap devices, String eventId, Set<String> silentRegions) {
         DeviceDirectory directory = getDirectory();
         return new EquipmentQuery(directory.getVendorGroups(), directory::getDeviceId, eventId)
                 .fetchUnreleased(
+                        region,
                         devices,
+                        silentRegions,
                         request -> Optional.ofNullable(connectors
                                 .callRegions(List.of(region), stub -> stub.findUnreleasedEquipment(request))
                                 .get(region)),

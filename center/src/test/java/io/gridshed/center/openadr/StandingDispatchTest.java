@@ -194,6 +194,28 @@ class StandingDispatchTest {
         awaitShed(kilowatts);
     }
 
+    @Test
+    void dispatchesAShedThatStartsEarlierInItsDocumentThanThePreviousOne() throws IOException {
+        startCenter(/* isPolledEvent= */ false);
+        publishDocument(createStandingDocument(NOW, 0, 500, 0));
+        advanceClock(21);
+
+        publishDocument(createStandingDocument(NOW, 500, 0));
+
+        awaitShed(500);
+    }
+
+    @Test
+    void dispatchesAShorterShedWhoseSuccessorWouldAlreadyHaveBegun() throws IOException {
+        startCenter(/* isPolledEvent= */ false);
+        publishDocument(createStandingDocument(NOW, 500, 0));
+        advanceClock(11);
+
+        publishDocument(createShortenedDocument(500, 600, 0));
+
+        awaitShed(500);
+    }
+
     /** Returns a standing document from "now" whose first interval has 8 minutes. */
     private ObjectNode createShortenedDocument(double... kilowatts) {
         ObjectNode document = createStandingDocument(NOW, kilowatts);

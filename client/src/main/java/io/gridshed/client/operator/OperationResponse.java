@@ -99,8 +99,8 @@ public record OperationResponse(
     }
 
     public static String describeUnreleasedEquipment(List<String> regions) {
-        return "Committed in regions=" + regions
-                + ", but a charger or a vendor has yet to confirm a release, and its lease has not expired. Repeat the request to check.";
+        return "Committed, but regions=" + regions
+                + " do not answer, or have a charger or a vendor that has yet to confirm a release before its lease expires. Repeat the request to check.";
     }
 
     public OperationResponse withAddedDetail(String sentences) {

@@ -9,9 +9,11 @@ import io.gridshed.server.registry.EquipmentQuery;
 import io.gridshed.server.registry.UnreleasedRegions;
 import io.gridshed.server.rpc.SiteCaller;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
@@ -28,27 +30,31 @@ record LocalEquipmentCheck(String region, EquipmentReleases releases, Function<S
 
     /** Returns the result of {@link #listUnreleasedRegions} for each of {@code restrictionIds}. */
     SetMultimap<String, String> findUnreleasedRegions(List<String> restrictionIds) {
+        Set<String> silentRegions = new HashSet<>();
         return UnreleasedRegions.findByRestriction(
                 restrictionIds.stream()
                         .flatMap(restrictionId -> releases.state().findRestriction(restrictionId).stream())
                         .toList(),
                 releases::findRestrictedDevices,
-                this::findUnreleased);
+                (devices, eventId) -> findUnreleased(devices, eventId, silentRegions));
     }
 
-    private Map<String, RoaringBitmap> findUnreleased(RoaringBitmap devices, String eventId) {
+    private Map<String, RoaringBitmap> findUnreleased(
+            RoaringBitmap devices, String eventId, Set<String> silentRegions) {
         Map<String, RoaringBitmap> unreleased = new TreeMap<>();
         unreleased.put(region, releases.filterUnreleased(devices, eventId));
         releases.groupByPeer(devices)
-                .forEach((peer, asked) -> unreleased.put(peer, fetchUnreleased(peer, asked, eventId)));
+                .forEach((peer, asked) -> unreleased.put(peer, fetchUnreleased(peer, asked, eventId, silentRegions)));
         return unreleased;
     }
 
     /** Returns all of {@code devices} if {@code peer} does not answer. */
-    private RoaringBitmap fetchUnreleased(String peer, RoaringBitmap devices, String eventId) {
+    private RoaringBitmap fetchUnreleased(
+            String peer, RoaringBitmap devices, String eventId, Set<String> silentRegions) {
         DeviceRegistry registry = releases.state().getRegistry();
         return new EquipmentQuery(registry.getVendorGroups(), registry::getDeviceId, eventId)
-                .fetchUnreleased(devices, request -> callPeer(peer, request), releases::findDevices);
+                .fetchUnreleased(
+                        peer, devices, silentRegions, request -> callPeer(peer, request), releases::findDevices);
     }
 
     private Optional<UnreleasedEquipment> callPeer(String peer, UnreleasedEquipmentRequest request) {

@@ -30,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -286,6 +287,33 @@ class EquipmentReleasesTest {
                         .listUnreleasedRegions("r1")
                         .contains("south"))
                 .isEqualTo(isAsked);
+    }
+
+    @Test
+    void waitsOnceForASilentRegionInAListOfSeveralEvents() {
+        enrollCharger(/* isRebuild= */ false);
+        enrollDevice("charger", "ocpp", ExpiryEnforcer.EQUIPMENT, "g");
+        addForeignMember();
+        List<String> restrictionIds = List.of("a", "b", "c");
+        for (String restrictionId : restrictionIds) {
+            applyChange(RegistryChange.newBuilder()
+                    .setAddRestriction(Restriction.newBuilder()
+                            .setRestrictionId(restrictionId)
+                            .setKind(RestrictionKind.RESTRICTION_KIND_OPT_OUT)
+                            .setEventId("event-" + restrictionId)
+                            .addDeviceIds("charger")));
+        }
+        var callCount = new AtomicInteger();
+        SiteCaller south = Reflection.newProxy(SiteCaller.class, (_, _, _) -> {
+            callCount.incrementAndGet();
+            return CompletableFuture.failedFuture(new IOException("unreachable"));
+        });
+
+        var regionsById =
+                new LocalEquipmentCheck("north", createReleases(0), _ -> south).findUnreleasedRegions(restrictionIds);
+
+        assertThat(regionsById.values()).containsExactly("south", "south", "south");
+        assertThat(callCount).hasValue(1);
     }
 
     private void addForeignMember() {

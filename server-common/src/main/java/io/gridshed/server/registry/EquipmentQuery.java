@@ -8,6 +8,7 @@ import io.gridshed.server.region.proto.UnreleasedEquipment;
 import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,16 +24,21 @@ public record EquipmentQuery(VendorGroups groups, IntFunction<String> deviceIds,
     /**
      * Returns those of {@code devices} that the region names, or all of them if it does not answer.
      *
+     * @param silentRegions those that have failed an earlier query of the same request, and are not awaited again
      * @param callRegion returns nothing if the region does not answer
      */
     public RoaringBitmap fetchUnreleased(
+            String region,
             RoaringBitmap devices,
+            Set<String> silentRegions,
             Function<UnreleasedEquipmentRequest, Optional<UnreleasedEquipment>> callRegion,
             Function<List<String>, RoaringBitmap> findDevices) {
         var unreleased = new RoaringBitmap();
         for (List<Integer> part : Iterables.partition(devices, MAX_REQUEST_DEVICE_COUNT)) {
-            Optional<UnreleasedEquipment> answer = callRegion.apply(createRequest(part));
+            Optional<UnreleasedEquipment> answer =
+                    silentRegions.contains(region) ? Optional.empty() : callRegion.apply(createRequest(part));
             if (answer.isEmpty()) {
+                silentRegions.add(region);
                 return devices;
             }
             unreleased.or(findDevices.apply(answer.get().getDeviceIdsList()));
