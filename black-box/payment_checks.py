@@ -196,6 +196,8 @@ def check_curtailed_homes(history: History, evidence: Json) -> None:
     window_start_s, window_end_s = get_window(evidence["manifest"]["parameters"])
     for row in (row for row in list_rows(evidence) if row["participant"]["treated"]):
         device_id = row["participant"]["device_id"]
+        # The devices of this test put no sequence number in their readings, so nothing proves that one missed its command.
+        history.check_case("Ledger: no treated device is ineligible", "ineligible" not in row["flags"], event_id, device_id)
         paid_home_ids = {part.home_id for part in divide_row(evidence, row) if part.is_treated}
         for period_event_id, start, end, period_region in history.list_curtailed_periods(device_id):
             if (period_event_id, period_region) == (event_id, region) and max(start, window_start_s) < min(end, window_end_s):

@@ -96,6 +96,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A header with a digit passed for the first row under a title](header-taken-for-data.md)
 - [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
 - [A home saw its device's curtailments in an earlier home](new-home-sees-earlier-curtailments.md)
+- [A home that obeyed a lost command was flagged `ineligible`](lost-command-costs-credit.md)
 - [A home's first program got all of its premises energy](first-premises-program-gets-all-energy.md)
 - [A kept season credit ignored a backdated rate](kept-season-credit-ignores-backdated-rate.md)
 - [A key rotation ended the opt-outs that a vendor had reported](key-rotation-ends-vendor-opt-out.md)

@@ -20,6 +20,6 @@ A home and program lose the credits only if none of their other rows earns them.
 One run on real processes had 60 MQTT devices whose readings omitted `curtailed_s`. The 8 that had missed their command earned nothing, the 11 that held it while offline earned $26 each, and the export passed `results audit`. Sixty simulation seeds flagged no row.
 
 **Cost.** The credit depends on readings: a run between the first version and the device's upload pays it, and the next run takes it back. A result reads the statuses of each such candidate separately, which was not measured.
-The expiry enforcer is the present one. Rows of manifest format 4 and ledger lines have one more flag.
+Rows of manifest format 4 and ledger lines have one more flag.
 
 **Tests.** `UnconfirmedCommandCreditTest.paysNoCreditIfTheReadingsShowThatTheCommandNeverArrived`, the five tests after it, and `IneligibleRowTest`.

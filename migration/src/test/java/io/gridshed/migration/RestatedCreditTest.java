@@ -121,7 +121,8 @@ class RestatedCreditTest {
         List<RegionEvent> others = state.getEvents().stream()
                 .filter(other -> !other.getEventId().equals(eventId))
                 .toList();
-        Participant device = new EventParticipants(event, others, state.getRegistry(), parameters, List.of(), statuses)
+        Participant device = new EventParticipants(
+                        event, others, state.getRegistry(), parameters, List.of(), List.of(), statuses)
                 .listParticipants(0, List.of())
                 .getFirst();
         return IntStream.range(0, parameters.countWindowIntervals())

@@ -1,7 +1,10 @@
 package io.gridshed.core.results;
 
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.PeriodCohort;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.VerificationParameters;
@@ -16,6 +19,14 @@ import java.util.stream.IntStream;
  * @param statusLoader returns blocks with applied indexes
  */
 record CommandReceipts(VerificationParameters parameters, ReadingLoader statusLoader) {
+    /** Returns whether a lost log may have commanded devices for {@code event}. Its indexes can be below those of this log. */
+    static boolean mayLackCommands(RegionEvent event, List<LogGap> gaps) {
+        long firstMillis = event.revisions().getFirst().timeMillis() - ControlTiming.MAX_LEASE.toMillis();
+        return gaps.stream()
+                .anyMatch(gap -> gap.getStartMillis() < event.getHardEndMillis()
+                        && (gap.getEndMillis() == 0 || gap.getEndMillis() > firstMillis));
+    }
+
     /**
      * Returns whether every interval from the device's first period to its last has a reading with an index before the first command.
      *

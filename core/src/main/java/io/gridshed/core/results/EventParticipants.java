@@ -17,6 +17,7 @@ import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
@@ -62,6 +63,7 @@ public final class EventParticipants implements ParticipantPages {
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
     private final ReadingLoader statusLoader;
+    private final boolean mayLackCommands;
 
     /** All events must be as of the same control index. */
     public EventParticipants(
@@ -69,7 +71,7 @@ public final class EventParticipants implements ParticipantPages {
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
-        this(event, otherEvents, registry, parameters, List.of(), (_, _, _) -> null);
+        this(event, otherEvents, registry, parameters, List.of(), List.of(), (_, _, _) -> null);
     }
 
     /**
@@ -82,9 +84,11 @@ public final class EventParticipants implements ParticipantPages {
             DeviceRegistry registry,
             VerificationParameters parameters,
             List<IntervalRange> creditedIntervals,
+            List<LogGap> gaps,
             ReadingLoader statusLoader) {
         this.event = event;
         this.statusLoader = statusLoader;
+        mayLackCommands = CommandReceipts.mayLackCommands(event, gaps);
         this.parameters = parameters;
         this.creditedIntervals = creditedIntervals;
         this.registry = registry;
@@ -230,8 +234,10 @@ public final class EventParticipants implements ParticipantPages {
         ownership.addExclusions(lost, intervalShares);
         // Another region's log has other indexes, and a connector does not know of a command whose response it lost.
         boolean isIneligible = roster.getIneligibleDevices().contains(deviceIndex)
+                && !mayLackCommands
                 && unowned.isEmpty()
                 && registry.getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
+                && !registry.hasFormerConnector(deviceIndex)
                 && new CommandReceipts(parameters, statusLoader)
                         .hasMissedAllCommands(deviceIndex, roster.listCohorts(deviceIndex));
         boolean hasShares = parameters.resolveMethodVersion() >= 4;

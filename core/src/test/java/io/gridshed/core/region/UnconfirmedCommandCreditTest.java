@@ -18,6 +18,7 @@ import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.HomeParticipants;
 import io.gridshed.core.results.InMemoryResult;
@@ -58,6 +59,7 @@ class UnconfirmedCommandCreditTest {
     private int shedWhPerMinute;
     private int rampInMinutes;
     private long commandIndex;
+    private List<LogGap> gaps = List.of();
 
     /** Returns the applied index of a reading by its offset from the start. 0 is a reading without a status. */
     private IntToLongFunction getAppliedIndex = _ -> 0;
@@ -163,6 +165,19 @@ class UnconfirmedCommandCreditTest {
             getAppliedIndex = offset -> offset == exceptionOffset ? index : commandIndex - 1;
             assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(EVENT_CENTS + SEASON_CENTS);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 0, true", "-60, -50, false", "90, 95, false"})
+    void paysTheCreditIfTheOlderIndexMayBeThatOfALostCommand(int lossMinute, int rebuildMinute, boolean isPaid) {
+        runEventWithOfflineDevices(2, 3);
+        getAppliedIndex = _ -> commandIndex - 1;
+        gaps = List.of(LogGap.newBuilder()
+                .setStartMillis(toMillis(lossMinute))
+                .setEndMillis(toMillis(rebuildMinute))
+                .build());
+
+        assertThat(computeCents("h1", MeterSource.DEVICES)).isEqualTo(isPaid ? EVENT_CENTS + SEASON_CENTS : 0);
     }
 
     @Test
@@ -274,7 +289,7 @@ class UnconfirmedCommandCreditTest {
         VerificationParameters parameters = region.createParameters("A", BaselineMethod.CONTROL_GROUP, 60);
         ParticipantPages pages = source == MeterSource.DEVICES
                 ? new EventParticipants(
-                        event, List.of(), region.state.getRegistry(), parameters, List.of(), this::loadStatuses)
+                        event, List.of(), region.state.getRegistry(), parameters, List.of(), gaps, this::loadStatuses)
                 : new HomeParticipants(
                         event, List.of(), region.state.getRegistry(), parameters, List.of(), _ -> List.of());
         var readings = new InMemoryReadings(

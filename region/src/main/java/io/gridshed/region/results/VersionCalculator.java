@@ -133,7 +133,13 @@ final class VersionCalculator implements AutoCloseable {
                         readings,
                         registry)
                 : new EventParticipants(
-                        cut.event, cut.otherEvents, registry, parameters, credited, readings::loadStatuses);
+                        cut.event,
+                        cut.otherEvents,
+                        registry,
+                        parameters,
+                        credited,
+                        cut.lost.gaps(),
+                        readings::loadStatuses);
         return new PageSharing.Inputs(
                 cut,
                 participants,
