@@ -14,6 +14,8 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
+# The stubs of paho are optional.
+# mypy: no-warn-unused-ignores
 from paho.mqtt import client as mqtt  # type: ignore
 
 Message = dict[str, Any]
@@ -66,6 +68,7 @@ class Heater:
         self.curtailment: Message | None = None
         self.is_curtailing = False
         self.was_interrupted = not self.state.has_ended
+        self.declined_event_id: str | None = None
         self.metered_until_ms = get_uptime_ms()
         self.interval_start_ms: int | None = None
         self.interval_start_energy_j: float | None = None
@@ -100,6 +103,10 @@ class Heater:
         if not is_release and self.get_time_bounds()[1] >= command["deliver_by_ms"]:
             return True
         if self.was_interrupted and sequence > stored and command.get("start_by_ms"):
+            self.declined_event_id = command["event_id"]
+        if is_release or command["event_id"] != self.declined_event_id:
+            self.declined_event_id = None
+        if self.declined_event_id:
             command = {**command, "expires_at_ms": 0}
         else:
             self.was_interrupted = False

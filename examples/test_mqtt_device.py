@@ -83,7 +83,8 @@ class HeaterTest(unittest.TestCase):
         connection = self.create_connection()
         test_end = threading.Event()
         self.addCleanup(test_end.set)
-        connection.client.connect.side_effect = lambda *_: test_end.wait(60)
+        connect = mock.Mock(side_effect=lambda *_: test_end.wait(60))
+        self.enterContext(mock.patch.object(connection.client, "connect", connect))
         self.uptime_ms = 600_000
 
         with self.assertRaises(TimeoutError):

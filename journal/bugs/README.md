@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A removed device's key could not be rotated](removed-device-key-cannot-be-rotated.md)
 - [A removed node's certificate was accepted until it expired](removed-node-keeps-access.md)
 - [A renamed group's curtailment was served after the import's acknowledgement](renamed-group-served-after-acknowledgement.md)
+- [A renewal started a curtailment that the device had declined after a reboot](renewal-starts-declined-curtailment.md)
 - [A repeated restore with data loss swaps two devices' readings](repeated-lossy-restore-swaps-readings.md)
 - [A replaced center node refused an emergency for good, and answered 500](replaced-center-node-refuses-event.md)
 - [A replaced center node that still served refused an emergency for good](replaced-center-node-that-still-serves.md)

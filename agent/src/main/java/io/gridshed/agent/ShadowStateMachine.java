@@ -42,6 +42,9 @@ final class ShadowStateMachine {
     /** Whether the last reboot may have interrupted a curtailment, which has neither resumed nor been released since. */
     private boolean isInterrupted;
 
+    /** The event whose command the device has declined since that reboot. Its renewals have no {@code start_by}. */
+    private @Nullable String declinedEventId;
+
     ShadowStateMachine(DevicePlatform platform) {
         this.platform = platform;
         this.durable = platform.loadState();
@@ -136,7 +139,11 @@ final class ShadowStateMachine {
         if (held == null) {
             return;
         }
-        if (clock.mayHaveReached(endMillis, nowMillis) || (!isCurtailing && isTooLateToStart(held, nowMillis))) {
+        boolean isDeclined = !isCurtailing && isTooLateToStart(held, nowMillis);
+        if (isDeclined && isInterrupted) {
+            declinedEventId = held.eventId();
+        }
+        if (isDeclined || clock.mayHaveReached(endMillis, nowMillis)) {
             // Ending comes first: a storage failure must not prolong a curtailment.
             dropCurtailment(nowMillis);
             storeState(durable.sequenceNumber(), true);
@@ -197,7 +204,9 @@ final class ShadowStateMachine {
     }
 
     private boolean isTooLateToStart(DesiredState state, long nowMillis) {
-        return state.startByMillis() != 0 && (isInterrupted || clock.mayHaveReached(state.startByMillis(), nowMillis));
+        return state.startByMillis() == 0
+                ? isInterrupted && state.eventId().equals(declinedEventId)
+                : isInterrupted || clock.mayHaveReached(state.startByMillis(), nowMillis);
     }
 
     private boolean hasStartPassed(DesiredState state, long nowMillis) {

@@ -271,8 +271,27 @@ class ShadowRulesTest extends AgentTestBase {
         assertThat(home.endTimes).isEmpty();
     }
 
+    /** The case of simulation seed 12: the region takes the confirmation for a start, and renews the command without start_by. */
+    @Test
+    void doesNotStartTheRenewalOfACurtailmentThatItDeclinedAfterAReboot() {
+        displaceAfterReboot();
+
+        pushWithStartBy(0);
+        network.runFor(2000);
+
+        assertThat(hasConfirmedDesired()).isTrue();
+        assertThat(home.startTimes).hasSize(1);
+    }
+
     @Test
     void doesNotStartADisplacingCurtailmentAfterAReboot() {
+        displaceAfterReboot();
+
+        assertThat(hasConfirmedDesired()).isTrue();
+        assertThat(home.startTimes).hasSize(1);
+    }
+
+    private void displaceAfterReboot() {
         connectAndCurtail();
         home.isOnline = false;
         home.bootDevice();
@@ -281,9 +300,6 @@ class ShadowRulesTest extends AgentTestBase {
 
         home.setLinkUp(true);
         network.runFor(2000);
-
-        assertThat(hasConfirmedDesired()).isTrue();
-        assertThat(home.startTimes).hasSize(1);
     }
 
     private void pushWithStartBy(long startByMillis) {
