@@ -8,6 +8,6 @@
 
 **Fix.** A group counts only where its baseline is defined.
 
-**Cost.** In an event with several dates, a group with missing intervals is read once more.
+**Cost.** In an event with several dates, a page of groups with missing intervals is [read once more](market-export-reads-each-group-separately.md).
 
 **Test.** `MarketBaselineTest.countsAMemberOnlyOnTheDatesWithABaseline`.

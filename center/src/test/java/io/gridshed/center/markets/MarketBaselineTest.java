@@ -16,6 +16,7 @@ import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
@@ -23,6 +24,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,11 @@ class MarketBaselineTest {
         assertThat(load.intervals().deviceCounts().subList(96, 100)).containsOnly(1L);
     }
 
+    @Test
+    void loadsReadingsAsOftenForEightGroupsAsForTwo() {
+        assertThat(countReadingLoads(8)).isEqualTo(countReadingLoads(2));
+    }
+
     @ParameterizedTest
     @EnumSource
     void leavesTheBaselineOfABatteryUnadjusted(Market market) {
@@ -166,6 +173,32 @@ class MarketBaselineTest {
                 .containsExactly(tuple(500L, new BigDecimal("1.000")), tuple(500L, new BigDecimal("1.000")));
     }
 
+    /** Each member lacks another of the event's 8 readings, so it is a group of its own. */
+    private static int countReadingLoads(int memberCount) {
+        List<Integer> offsets = List.of(0, 96, 1, 97, 2, 98, 3, 99);
+        var readings = new InMemoryReadings(IntStream.range(0, memberCount)
+                .mapToObj(index -> createReadings(
+                        index, 1, offset -> offset == offsets.get(index) ? MISSING_WH : computeWeeklyLoadWh(offset)))
+                .toList());
+        List<Participant> members = IntStream.range(0, memberCount)
+                .mapToObj(index -> Participant.createMarketMeter(
+                        index, /* isBattery= */ false, List.of(new IntervalRange(4, 96)), List.of()))
+                .toList();
+        var loadCount = new AtomicInteger();
+
+        SummedLoad load = computeLoad(Market.PJM, TWO_DAYS, members, (firstIndex, endIndex, range) -> {
+            loadCount.incrementAndGet();
+            return readings.loadReadings(firstIndex, endIndex, range);
+        });
+
+        assertThat(load.groups()).hasSize(memberCount);
+        for (int index = 0; index < offsets.size(); index++) {
+            assertThat(load.intervals().deviceCounts().get(offsets.get(index)))
+                    .isEqualTo(index < memberCount ? memberCount - 1L : memberCount);
+        }
+        return loadCount.get();
+    }
+
     private static int computeChargerWh(int index, int offset) {
         int daysAgo = -Math.floorDiv(offset + 64, DAY_INTERVAL_COUNT);
         int clockOffset = offset + daysAgo * DAY_INTERVAL_COUNT;
@@ -207,6 +240,11 @@ class MarketBaselineTest {
 
     private static SummedLoad computeLoad(
             Market market, List<IntervalRange> occurrences, List<Participant> members, List<DeviceReadings> series) {
+        return computeLoad(market, occurrences, members, new InMemoryReadings(series));
+    }
+
+    private static SummedLoad computeLoad(
+            Market market, List<IntervalRange> occurrences, List<Participant> members, ReadingLoader loader) {
         VerificationParameters parameters = createParameters(market, occurrences);
         return SummedLoad.computeLoad(
                 parameters,
@@ -217,7 +255,7 @@ class MarketBaselineTest {
                         .toList(),
                 new HourlyPerformanceTest.SinglePage(members),
                 String::valueOf,
-                new InMemoryReadings(series),
+                loader,
                 /* floorsExports= */ false);
     }
 

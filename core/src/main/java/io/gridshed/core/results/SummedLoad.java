@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -155,21 +156,25 @@ public record SummedLoad(
             InMemoryResult result,
             ReadingLoader readings) {
         long[] deviceCounts = new long[parameters.countWindowIntervals()];
-        for (ResultRow row : result.rows()) {
-            if (row.countMeasuredIntervals(parameters) <= 0) {
-                continue;
+        for (List<ResultRow> page : Lists.partition(result.rows(), Verifier.PAGE_SIZE)) {
+            // The groups of a page share the loaded days. The explainer loads none until it is applied.
+            Function<Participant, Verifier.Explanation> explainer =
+                    verifier.createExplainer(Lists.transform(page, ResultRow::participant), readings, List.of());
+            for (ResultRow row : page) {
+                if (row.countMeasuredIntervals(parameters) <= 0) {
+                    continue;
+                }
+                Participant meter = row.participant();
+                MeterGroup group = groups.get(meter.deviceIndex());
+                IntStream offsets = group.shape().usableOffsets().stream();
+                // Each date has its own baseline, and the row does not say which date lacks one.
+                if (group.shape().eligibleDays().size() > 1 && row.missingIntervalCount() > 0) {
+                    List<@Nullable Double> baselineWh = explainer.apply(meter).baselineWh();
+                    offsets = offsets.filter(offset -> baselineWh.get(offset) != null);
+                }
+                offsets.forEach(
+                        offset -> deviceCounts[offset] += group.devices().getCardinality());
             }
-            Participant meter = row.participant();
-            MeterGroup group = groups.get(meter.deviceIndex());
-            IntStream offsets = group.shape().usableOffsets().stream();
-            // Each date has its own baseline, and the row does not say which date lacks one.
-            if (group.shape().eligibleDays().size() > 1 && row.missingIntervalCount() > 0) {
-                List<@Nullable Double> baselineWh = verifier.createExplainer(List.of(meter), readings, List.of())
-                        .apply(meter)
-                        .baselineWh();
-                offsets = offsets.filter(offset -> baselineWh.get(offset) != null);
-            }
-            offsets.forEach(offset -> deviceCounts[offset] += group.devices().getCardinality());
         }
         return deviceCounts;
     }
