@@ -12,6 +12,15 @@
 
 **Test.** `FeederShareTest.showsTheExcessOfDevicesThatAllReachTheirDurationLimitBeforeTheEnd`.
 
+## Still open: released and curtailed devices in one event
+
+An independent test had 60 thermostats that reach their limit on one feeder, and one water heater without a limit on another. The heater's feeder showed the whole rebound of 76 kW as its excess, and the thermostats' feeder showed none.
+While any type has curtailed devices, a type without them has no part.
+
+Weighing types by the sum of both energies was considered, and not tried. Released devices peak earlier than curtailed ones, so it could lower a correct excess in any event that rotates. A fix needs a curve for each of the two sets, and a check against a true load.
+
+`FeederShareTest.showsTheExcessOfReleasedDevicesWhileAnotherFeederHasCurtailedDevices` is expected to fail.
+
 ## The property test
 
 `AmendedEventPropertyTest.followsTheScheduleAndShowsExcessesWhileFeederLimitsChange` plans on a copy of each cell. The excesses must be those of the limits and fractions that the region has accepted, and the feeders must account for the region's whole rebound.

@@ -64,6 +64,11 @@ final class WindowPeaks {
 
     /** Returns the shortest window that keeps {@code limitWatts} with a margin, or else the one with the lowest peak. */
     long findWindowMillis(double limitWatts) {
+        if (!model.hasCurtailedDevices()) {
+            // No window changes the rebound. A longer one has longer steps, whose means only appear to have a lower
+            // peak.
+            return minWindowMillis;
+        }
         return findFirstWindow(LIMIT_FRACTION * limitWatts)
                 .or(() -> findFirstWindow(TOLERATED_PEAK_RATIO
                         * windowsMillis.stream()

@@ -164,6 +164,11 @@ public final class ReturnModel {
                 .reduce(0, Math::min);
     }
 
+    /** Returns whether at least 1 W of rated power is curtailed. */
+    public boolean hasCurtailedDevices() {
+        return sumAllCohorts(TypeCohorts::getCurtailedRatedWatts) >= 1;
+    }
+
     /** Returns whether only released devices will rebound, as when all have reached a duration limit. */
     public boolean isFullyReleased() {
         return sumAllCohorts(TypeCohorts::getPaybackWattHours)

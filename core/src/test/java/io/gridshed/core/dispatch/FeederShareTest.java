@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FeederLimits;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,12 +80,8 @@ class FeederShareTest {
 
     @Test
     void showsTheExcessOfDevicesThatAllReachTheirDurationLimitBeforeTheEnd() {
-        region.applyChange(RegistryChange.newBuilder()
-                .setPutProgram(Program.newBuilder().setName("limited").setMaxEventDurationMillis(50 * 60_000)));
-        region.enrollDevices(500, (device, _) -> device.setFeeder("f0").setProgram("limited"));
-        region.advanceRound(DEVICE_COUNT + 500);
-        EventSpec.Builder spec = region.createSpec("E1", 5000, 50);
-        spec.getScopeBuilder().addPrograms("limited");
+        enrollLimitedDevices();
+        EventSpec.Builder spec = createLimitedSpec();
 
         ReturnForecast quoted = region.quoteCapacity(spec).getPlan().getReturnForecast();
         region.dispatchEvent(spec);
@@ -100,6 +97,39 @@ class FeederShareTest {
                     assertThat(forecast.getPeakReboundWatts()).isGreaterThan(10_000);
                     assertThat(getExcessWatts(forecast)).isGreaterThan(forecast.getPeakReboundWatts() * 9 / 10);
                 });
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.2, 0.4})
+    void needsNoLongerWindowIfAllDevicesReachTheirDurationLimitBeforeTheEnd(double loadRatio) {
+        enrollLimitedDevices();
+        reportLoadRatio(loadRatio);
+        EventSpec.Builder spec = createLimitedSpec().setRestoreWindowMillis(360_000);
+
+        assertThat(quoteWindowMillis(spec)).isZero();
+        assertThat(quoteExcessWatts(spec)).isGreaterThan(10_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Feeders divide the rebound by the curtailed devices alone, if there are any",
+            withExceptions = AssertionError.class)
+    void showsTheExcessOfReleasedDevicesWhileAnotherFeederHasCurtailedDevices() {
+        enrollLimitedDevices();
+        region.applyChange(
+                RegistryChange.newBuilder().setPutProgram(Program.newBuilder().setName("unlimited")));
+        region.enrollDevices(
+                10,
+                (device, _) -> device.setFeeder("f1")
+                        .setProgram("unlimited")
+                        .setDeviceType(DeviceType.WATER_HEATER.ordinal()));
+        region.advanceRound(DEVICE_COUNT + 510);
+        EventSpec.Builder spec = createLimitedSpec();
+        spec.getScopeBuilder().addPrograms("unlimited");
+
+        ReturnForecast forecast = region.quoteCapacity(spec).getPlan().getReturnForecast();
+
+        assertThat(getExcessWatts(forecast)).isGreaterThan(forecast.getPeakReboundWatts() / 2);
     }
 
     @Test
@@ -265,6 +295,21 @@ class FeederShareTest {
                 .isPositive();
     }
 
+    /** Enrolls 500 devices on {@code f0} in the program {@code limited}, whose duration limit is 50 minutes. */
+    private void enrollLimitedDevices() {
+        region.applyChange(RegistryChange.newBuilder()
+                .setPutProgram(Program.newBuilder().setName("limited").setMaxEventDurationMillis(50 * 60_000)));
+        region.enrollDevices(500, (device, _) -> device.setFeeder("f0").setProgram("limited"));
+        region.advanceRound(DEVICE_COUNT + 500);
+    }
+
+    /** Returns an event whose target exceeds the capacity of the program {@code limited}. */
+    private EventSpec.Builder createLimitedSpec() {
+        EventSpec.Builder spec = region.createSpec("E1", 5000, 50);
+        spec.getScopeBuilder().addPrograms("limited");
+        return spec;
+    }
+
     private EventSpec.Builder createScheduledSpec(String eventId, int deviceCount, int startHour) {
         return region.createSpec(eventId, deviceCount, 50)
                 .setStartMillis(region.nowMillis + startHour * HOUR_MILLIS)
@@ -292,7 +337,7 @@ class FeederShareTest {
 
     private void reportLoadRatio(double loadRatio) {
         region.advanceRound(0);
-        IntStream.range(0, DEVICE_COUNT)
+        IntStream.range(0, region.state.getRegistry().getDeviceCount())
                 .forEach(index -> region.reportPower(index, (int) (loadRatio * PlannerFixture.RATED_WATTS)));
     }
 
