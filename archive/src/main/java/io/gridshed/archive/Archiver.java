@@ -62,6 +62,10 @@ public final class Archiver {
 
     private LogArchive.End end = new LogArchive.End(ArchiveHead.getDefaultInstance());
     private volatile long endReadNanos;
+
+    /** When the last listing ended. An append does not advance it, since it also succeeds in an archive that has lost its records. */
+    private long lastListingNanos;
+
     private long endChangeNanos;
     private boolean isEndStale = true;
     private volatile Finding finding = new Finding(ArchiverState.STARTING, "");
@@ -136,7 +140,9 @@ public final class Archiver {
         try {
             Finding current = finding;
             while (true) {
-                if (isEndStale || hasElapsed(endReadNanos, REFRESH_INTERVAL)) {
+                if (isEndStale
+                        || hasElapsed(endReadNanos, REFRESH_INTERVAL)
+                        || hasElapsed(lastListingNanos, REFRESH_INTERVAL)) {
                     current = refreshEnd();
                 }
                 boolean shouldWrite = current.state() == ArchiverState.CURRENT
@@ -300,6 +306,7 @@ public final class Archiver {
         isEndStale = true;
         isSnapshotDue = false;
         setEnd(archive.findEnd(end.head()), startNanos);
+        lastListingNanos = environment.ticker().read();
         ArchiveHead head = end.head();
         if (head.getGeneration() > getGeneration()) {
             return describeConflict(ArchiverState.SUPERSEDED, "The site was restored elsewhere");

@@ -200,6 +200,19 @@ class ArchiverTest {
     }
 
     @Test
+    void refillsErasedArchiveWithoutAPauseInAppends() throws IOException {
+        // A snapshot that is due for another reason would also refill the archive.
+        store = new DirectoryStore(directory.resolve("busy-archive"));
+        var busy = new TestReplica(store, directory, null, new ArchiveLimits(1000, 1000, 1_000_000));
+        busy.archiveEntries("early", 3, SECOND);
+        DurableFiles.deleteTree(store.root());
+
+        busy.archiveEntries("later", 35, SECOND);
+
+        assertThat(replayArchive()).hasSize(38).isEqualTo(busy.state.entries);
+    }
+
+    @Test
     void neverWritesToArchiveOfAnotherDeployment() {
         var foreign = new LogArchive(store, List.of(new byte[] {1}), "north", "control");
 

@@ -60,13 +60,18 @@ final class TestReplica {
 
     /** @param origin if not null, the replica from whose snapshot this one starts */
     TestReplica(ObjectStore store, Path workDirectory, @Nullable TestReplica origin) throws IOException {
+        this(store, workDirectory, origin, LIMITS);
+    }
+
+    TestReplica(ObjectStore store, Path workDirectory, @Nullable TestReplica origin, ArchiveLimits limits)
+            throws IOException {
         Ticker ticker = new Ticker() {
             @Override
             public long read() {
                 return nowNanos.get();
             }
         };
-        recorder = new RecordingStateMachine(state, _ -> true, LIMITS, ticker);
+        recorder = new RecordingStateMachine(state, _ -> true, limits, ticker);
         log = origin == null
                 ? new InMemoryLog(recorder)
                 : origin.log.restoreInto(recorder, Files.createTempDirectory(workDirectory, "snapshot"));
@@ -77,7 +82,7 @@ final class TestReplica {
                 new Archiver.Environment(
                         "north-1",
                         Files.createTempDirectory(workDirectory, "staging"),
-                        LIMITS,
+                        limits,
                         ticker,
                         () -> nowNanos.get() / 1_000_000,
                         () -> 0));
