@@ -11,7 +11,7 @@ Each line was one record.
 ## Fix
 
 A line that starts with no record type continues a record 300, if the break is beside a comma and the record has room for its fields.
-A break within a number is still refused, and so is one before a value that equals a record type: joining there could complete a truncated day with the record 400 that follows it. A [later fix](nem12-value-equals-record-type.md) tells the two apart.
+A break within a number is still refused, and so is one before a value that equals a record type: joining there could complete a truncated day with the record 400 that follows it. An [attempt to tell the two apart](nem12-value-equals-record-type.md) failed.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# A wrapped NEM12 record was refused if a line started with a value such as 200
+# A wrapped NEM12 record is refused if a line starts with a value such as 200
 
 ## How it showed
 
@@ -6,16 +6,18 @@ An independent test of meter files broke a record 300 in Wh before the value 200
 
 ## Cause
 
-The [join of lines](nem12-record-over-lines.md) took every line that starts with a record type for a record, so that a record 400 could not complete a truncated day.
+The [join of lines](nem12-record-over-lines.md) takes every line that starts with a record type for a record, so that a record 400 cannot complete a truncated day.
 
-## Fix
+## The fix that was reverted
 
-While the day lacks values, a line is a record only if it also has that type's fields, such as a suffix for 200 or a date for 300.
+700c5f55 took such a line for a record only if it also had that type's fields, such as a suffix for 200 or a date for 300. An independent test of that change found two regressions:
 
-## Cost
+- A malformed record then read as values. After a day of 45 values, `400,1,96,A,,` stored 400, 1 and 96 kWh with exit status 0.
+- A short record of an ignored channel was joined with record 900, so the file was refused as truncated.
 
-Two lines remain ambiguous, and refuse the file if the record has no update time: its last three values if they read as a record 400, and a last value of 500.
+The fields cannot tell a malformed record from values, and a wrong value is worse than a refusal. So the bug stays open: remove the line break to import the file.
 
 ## Tests
 
-`ReadingFormatTest.readsANem12LineThatStartsWithAValueEqualToARecordType` tries each type at each position. `refusesANem12RecordThatLacksAnyNumberOfValues` checks that no record completes a truncated one.
+`ReadingFormatTest.readsANem12LineThatStartsWithAValueEqualToARecordType` is expected to fail.
+`refusesANem12RecordThatLacksAnyNumberOfValues` and `readsRecord900AfterAShortRecordOfAnIgnoredNem12Channel` have the regressions.

@@ -16,8 +16,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -51,15 +50,14 @@ public final class CsvRecordReader {
     }
 
     /**
-     * Appends the following lines to the current record while {@code startsRecord} is false for their fields, their line break is
-     * beside a comma, and the record gets at most {@code maxFieldCount} fields.
+     * Appends the following lines to the current record while they start with none of {@code recordTypes}, their line break is beside a
+     * comma, and the record gets at most {@code maxFieldCount} fields.
      */
-    public void joinContinuationLines(Predicate<IntFunction<String>> startsRecord, int maxFieldCount)
-            throws IOException {
+    public void joinContinuationLines(Set<String> recordTypes, int maxFieldCount) throws IOException {
         for (CsvRecords.CsvRecord next = peekLine(); next != null; next = peekLine()) {
             String last = record.cells().getLast();
             String first = next.getCell(0);
-            if (startsRecord.test(next::getCell)
+            if (recordTypes.contains(first)
                     || !(last.isEmpty() || first.isEmpty())
                     || getFieldCount() + next.cells().size() - 1 > maxFieldCount) {
                 return;

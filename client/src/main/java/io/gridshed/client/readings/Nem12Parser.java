@@ -14,7 +14,6 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 
 /** Reads the NEM12 format of the Australian Energy Market Operator's Meter Data File Format. The meter identifier is the NMI. */
 final class Nem12Parser {
@@ -110,7 +109,7 @@ final class Nem12Parser {
         if (intervalSeconds == 0) {
             throw reader.createError("record 300 precedes every record 200");
         }
-        reader.joinContinuationLines(this::startsRecord, 86_400 / intervalSeconds + DAY_EXTRA_FIELD_COUNT);
+        reader.joinContinuationLines(RECORD_TYPES, 86_400 / intervalSeconds + DAY_EXTRA_FIELD_COUNT);
         if (seriesCode < 0) {
             sink.skipRow();
             return;
@@ -128,31 +127,6 @@ final class Nem12Parser {
                 MeterValueSink.MeterKey.fromMeterId(meterId),
                 seriesCode,
                 reader.getField(updateTimeField).isEmpty() ? 0 : readTimeSeconds(updateTimeField));
-    }
-
-    /**
-     * Returns whether the line after a part of a record 300 starts another record. While values remain, its first field may be one that
-     * equals a record type, so the line must also have the fields of that type. Record 300's update time is in none of them.
-     */
-    private boolean startsRecord(IntFunction<String> getField) {
-        String type = getField.apply(0);
-        int dayValueCount = 86_400 / intervalSeconds;
-        if (!RECORD_TYPES.contains(type) || reader.getFieldCount() > 2 + dayValueCount) {
-            return RECORD_TYPES.contains(type);
-        }
-        return switch (type) {
-            case "100" -> Ascii.equalsIgnoreCase(getField.apply(1), "NEM12");
-            case "200" -> getField.apply(4).matches("[A-Za-z]\\w");
-            case "300" -> getField.apply(1).matches("\\d{8,14}");
-            case "400" ->
-                requireNonNullElse(Ints.tryParse(getField.apply(2)), Integer.MAX_VALUE) <= dayValueCount
-                        && getField.apply(3).matches("[A-Za-z].*")
-                        && getField.apply(6).isEmpty();
-            case "500" ->
-                getField.apply(1).matches("[A-Za-z]") && !getField.apply(4).matches("\\d{12,14}");
-            // Record 900 has no quality flag, and so completes no truncated record.
-            default -> false;
-        };
     }
 
     private void readQualities() {

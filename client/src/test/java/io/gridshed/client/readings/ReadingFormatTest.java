@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadingFormatTest {
     private static final String CHICAGO = "{time_zone: America/Chicago, date_format: MM/DD/YYYY}";
@@ -264,9 +265,17 @@ class ReadingFormatTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"100", "200", "300", "400", "500", "900"})
-    void readsANem12LineThatStartsWithAValueEqualToARecordType(String value) throws IOException {
+    @Test
+    @ExpectedToFail(
+            value = "A line that starts with a record type is a record, or it could complete a truncated day",
+            withExceptions = InvalidInputException.class)
+    void readsANem12LineThatStartsWithAValueEqualToARecordType() throws IOException {
+        for (String value : List.of("100", "200", "300", "400", "500", "900")) {
+            checkNem12BreaksBeforeValue(value);
+        }
+    }
+
+    private void checkNem12BreaksBeforeValue(String value) throws IOException {
         for (int index = 0; index < 48; index++) {
             String prefix = NEM12_SERIES + "300,20260701," + "1,".repeat(index);
             String suffix = "1,".repeat(47 - index) + "A,,,20260702030000,\n900\n";
@@ -287,6 +296,9 @@ class ReadingFormatTest {
                 "200,1234567890,E1,1,E1,N1,S1,WH,30,",
                 "300,20260702,1,A",
                 "400,1,48,A,,",
+                "400,1,96,A,,",
+                "400,1.0,48.0,A,,",
+                "500,A,,20260702,20260702030000",
                 "500,A,S01,20260702030000,12",
                 "900"
             })
@@ -297,6 +309,15 @@ class ReadingFormatTest {
                     NEM12_SERIES + "300,20260701," + "1,".repeat(count) + "\n" + nextRecord + "\n900\n",
                     "is not a quality flag");
         }
+    }
+
+    @Test
+    void readsRecord900AfterAShortRecordOfAnIgnoredNem12Channel() throws IOException {
+        String suffix = "A,,,20260702030000,\n";
+        String prefix = NEM12_SERIES + NEM12_DAY + suffix + "200,NMI1,E2Q1,1,Q1,N1,serial,kVArh,30,\n";
+
+        assertThat(readFile(ReadingFormat.NEM12, prefix + "300,20260701," + "1,".repeat(24) + suffix + "900\n", "{}"))
+                .isEqualTo(readFile(ReadingFormat.NEM12, prefix + NEM12_DAY + suffix + "900\n", "{}"));
     }
 
     @Test
