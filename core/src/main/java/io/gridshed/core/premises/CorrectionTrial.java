@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CorrectionTrial {
     private final RegisterValues stored;
+    private final BitSet valueOffsets = new BitSet();
     private final BitSet storedRowOffsets;
     private final BitSet emptyImportOffsets = new BitSet();
     private final Map<Channel, NavigableMap<Long, String>> causesByChannel = new EnumMap<>(Channel.class);
@@ -27,7 +28,8 @@ public final class CorrectionTrial {
         values.stream()
                 .filter(value -> value.channel == Channel.IMPORT && isEmptyCell(value.status))
                 .forEach(value -> emptyImportOffsets.set(getOffset(value)));
-        storedRowOffsets = stored.findRowOffsets();
+        values.forEach(value -> valueOffsets.set(getOffset(value)));
+        storedRowOffsets = stored.findRowOffsets(valueOffsets);
         // A reading can depend on one that the previous iteration rejected.
         List<Value> accepted = values;
         int previousCount;
@@ -56,7 +58,7 @@ public final class CorrectionTrial {
     }
 
     private int getOffset(Value value) {
-        return (int) (value.interval - stored.net().firstInterval);
+        return stored.getOffset(value.interval);
     }
 
     private boolean isRejected(Value value) {
@@ -78,7 +80,7 @@ public final class CorrectionTrial {
                                 value.interval, value.wattHours, value.status, rank, SeriesValues.PENDING_COMMIT_INDEX);
             }
         }
-        BitSet rowOffsets = corrected.findRowOffsets();
+        BitSet rowOffsets = corrected.findRowOffsets(valueOffsets);
         for (Value value : values) {
             String cause = value.channel != Channel.NET && ValueStatus.hasEnergy(value.status)
                     ? findCause(corrected, rowOffsets, value.channel, getOffset(value))

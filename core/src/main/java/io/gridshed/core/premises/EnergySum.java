@@ -34,29 +34,31 @@ public final class EnergySum {
         highestRanks = new long[intervalCount];
     }
 
-    /** Adds one register. A channel without a value is 0. */
+    /** Adds one register, whose range contains that of this sum. A channel without a value is 0. */
     public void addRegister(RegisterValues register) {
         SeriesValues imported = register.imported();
         SeriesValues exported = register.exported();
         SeriesValues net = register.net();
-        for (int offset = 0; offset < statuses.length; offset++) {
+        int startOffset = (int) (firstInterval - net.firstInterval);
+        for (int sumOffset = 0; sumOffset < statuses.length; sumOffset++) {
+            int offset = startOffset + sumOffset;
             if (register.isNetCounted(offset)) {
                 int value = net.wattHours[offset];
                 addValue(
-                        offset,
+                        sumOffset,
                         Math.max(0, value),
                         Math.max(0, -value),
                         register.computeStatus(Channel.NET, offset),
                         net.ranks[offset]);
             } else {
                 addValue(
-                        offset,
+                        sumOffset,
                         imported.wattHours[offset],
                         0,
                         register.computeStatus(Channel.IMPORT, offset),
                         imported.ranks[offset]);
                 addValue(
-                        offset,
+                        sumOffset,
                         0,
                         exported.wattHours[offset],
                         register.computeStatus(Channel.EXPORT, offset),

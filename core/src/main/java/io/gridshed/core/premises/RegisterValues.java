@@ -23,6 +23,10 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
                 getSeries.apply(Channel.NET.getSeriesCode(register)));
     }
 
+    public int getOffset(long interval) {
+        return (int) (interval - net.firstInterval);
+    }
+
     public SeriesValues getSeries(Channel channel) {
         return switch (channel) {
             case IMPORT -> imported;
@@ -82,15 +86,25 @@ public record RegisterValues(SeriesValues imported, SeriesValues exported, Serie
         return false;
     }
 
-    /** Returns the offsets of the intervals that are part of one of the register's rows. */
-    public BitSet findRowOffsets() {
-        var sum = new EnergySum(net.firstInterval, net.statuses.length);
-        sum.addRegister(this);
+    /** Returns those of {@code offsets} whose intervals are part of one of the register's rows. */
+    public BitSet findRowOffsets(BitSet offsets) {
+        // A row that contains an offset can extend beyond it.
+        int marginCount = ValueStatus.MAX_INTERVAL_COUNT - 1;
         var rowOffsets = new BitSet();
-        for (EnergySum.Row row : sum.listRows()) {
-            int startOffset = (int) (row.firstInterval() - net.firstInterval);
-            rowOffsets.set(startOffset, startOffset + row.intervalCount());
+        int runStart = offsets.nextSetBit(0);
+        while (runStart >= 0) {
+            int runEnd = offsets.nextClearBit(runStart);
+            int sumStart = Math.max(0, runStart - marginCount);
+            int sumEnd = Math.min(net.statuses.length, runEnd + marginCount);
+            var sum = new EnergySum(net.firstInterval + sumStart, sumEnd - sumStart);
+            sum.addRegister(this);
+            for (EnergySum.Row row : sum.listRows()) {
+                int startOffset = (int) (row.firstInterval() - net.firstInterval);
+                rowOffsets.set(startOffset, startOffset + row.intervalCount());
+            }
+            runStart = offsets.nextSetBit(runEnd);
         }
+        rowOffsets.and(offsets);
         return rowOffsets;
     }
 

@@ -2,7 +2,9 @@ package io.gridshed.core.premises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class EnergySumTest {
@@ -14,6 +16,36 @@ class EnergySumTest {
         assertThat(listImports(QUARTER_STATUS)).containsExactly(3100L);
         assertThat(listImports(ValueStatus.markOneRevision(QUARTER_STATUS, /* isSum= */ false)))
                 .isEmpty();
+    }
+
+    @Test
+    void findsTheSameRowsAtSelectedOffsetsAsInTheWholeRange() {
+        int intervalCount = 200;
+        for (int seed = 0; seed < 500; seed++) {
+            var random = new Random(seed);
+            RegisterValues register = RegisterValues.collectSeries(0, _ -> new SeriesValues(1000, intervalCount));
+            var offsets = new BitSet();
+            for (int revision = 1; revision <= 30; revision++) {
+                long startInterval = 990L + random.nextInt(intervalCount + 10);
+                int count = 1 + random.nextInt(ValueStatus.MAX_INTERVAL_COUNT);
+                int status = ValueStatus.markOneRevision(
+                        ValueStatus.createStatus(1 + random.nextInt(3), startInterval, count), /* isSum= */ false);
+                long rank = SeriesValues.computeRank(status, revision, /* isCorrection= */ false, revision);
+                register.getSeries(Channel.fromSeriesCode(random.nextInt(Channel.COUNT)))
+                        .addRun(startInterval, new int[count], count, status, rank, revision);
+                offsets.set(random.nextInt(intervalCount));
+            }
+            var sum = new EnergySum(1000, intervalCount);
+            sum.addRegister(register);
+            var expected = new BitSet();
+            for (EnergySum.Row row : sum.listRows()) {
+                int startOffset = register.getOffset(row.firstInterval());
+                expected.set(startOffset, startOffset + row.intervalCount());
+            }
+            expected.and(offsets);
+
+            assertThat(register.findRowOffsets(offsets)).as("seed=%d", seed).isEqualTo(expected);
+        }
     }
 
     private static List<Long> listImports(int revisedStatus) {

@@ -237,7 +237,12 @@ final class PremisesComparison {
                                 .flatMap(chunk -> CorrectionCheck.decodeValues(chunk, grid).stream())
                                 .toList())
                 : null;
-        BitSet previousOffsets = register.findRowOffsets();
+        var chunkOffsets = new BitSet();
+        for (SeriesChunk chunk : chunks) {
+            int startOffset = register.getOffset(openChunk(chunk));
+            chunkOffsets.set(startOffset, startOffset + cursor.getReadingCount());
+        }
+        BitSet previousOffsets = register.findRowOffsets(chunkOffsets);
         List<SeriesChunk> storedChunks = new ArrayList<>();
         List<AddedChunk> addedChunks = new ArrayList<>();
         for (SeriesChunk whole : chunks) {
@@ -257,7 +262,7 @@ final class PremisesComparison {
             }
         }
         // Whether a reading counts depends on all channels of its register.
-        var rowOffsets = new RegisterValues.RowOffsets(previousOffsets, register.findRowOffsets());
+        var rowOffsets = new RegisterValues.RowOffsets(previousOffsets, register.findRowOffsets(chunkOffsets));
         addedChunks.forEach(added -> reportChunk(meter, added.chunk(), added.readings(), register, rowOffsets));
         return storedChunks;
     }
