@@ -34,8 +34,8 @@ Rejected:
 
 ## Cost
 
-If the directions come in separate files, and one has a gap with an older revision than the other's value, the second file now exits with 1. So can a file that fills such a gap itself, if it is so large that a meter's directions are in different batches. Both are stored whole.
-A correction can no longer fill a missing interval with one file per direction. An import computes each meter's rows twice; the time was not measured.
+If the directions come in separate files, and one has a gap with an older revision than the other's value, the second file now exits with 1. It is stored whole. A [large file that fills such a gap itself](large-revision-sorted-by-direction.md) did so too.
+A correction can no longer fill a missing interval with one file per direction. An import computes each meter's rows twice; that [slowed sparse files](sparse-import-scans-the-range.md). An hourly revision can [remove a corrected quarter hour](hourly-revision-removes-a-correction.md).
 
 An import still ranks each direction by its own newest revision, also past net energy of a revision between them.
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import com.google.protobuf.CodedOutputStream;
+import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.premises.proto.MeterReadings;
 import io.gridshed.core.premises.proto.MeterRecord;
@@ -12,6 +13,8 @@ import io.gridshed.core.premises.proto.PremisesBatch;
 import io.gridshed.core.premises.proto.SeriesChunk;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.server.node.NodeContext;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -36,6 +39,11 @@ final class PremisesBatches implements Closeable {
     private final NodeContext context;
     private final Map<String, RegionFile> files = new TreeMap<>();
     private final Closer closer = Closer.create();
+
+    /** The channels of each meter's first part, by the hash of its identifier. A collision only causes an unnecessary merge. */
+    private final Int2IntMap channelMasks = new Int2IntOpenHashMap();
+
+    private boolean hasSeparatedChannels;
 
     private static final class RegionFile {
         final SeekableByteChannel channel;
@@ -71,6 +79,7 @@ final class PremisesBatches implements Closeable {
     }
 
     void addMeter(MeterReadings meter, List<String> regions) throws IOException {
+        recordChannels(meter);
         for (String region : regions) {
             RegionFile file = files.computeIfAbsent(
                     region, _ -> new RegionFile(closer.register(context.openTemporaryFile()), context));
@@ -97,6 +106,40 @@ final class PremisesBatches implements Closeable {
                     file.writeBatch();
                 }
             }
+        }
+    }
+
+    /** Batches the meters again, each in one part, if the channels of any meter were added separately. Call it after the last meter. */
+    void mergeSeparatedChannels() throws IOException {
+        if (!hasSeparatedChannels) {
+            return;
+        }
+        for (String region : List.copyOf(files.keySet())) {
+            InputStream input = openBatches(region);
+            long sizeBytes = requireNonNull(files.remove(region)).channel.size();
+            try (var partitions = new MeterPartitions(context, sizeBytes)) {
+                try (input) {
+                    for (PremisesBatch batch = PremisesBatch.parseDelimitedFrom(input);
+                            batch != null;
+                            batch = PremisesBatch.parseDelimitedFrom(input)) {
+                        for (MeterReadings part : batch.getMetersList()) {
+                            partitions.addPart(part);
+                        }
+                    }
+                }
+                partitions.mergeParts(meter -> addMeter(meter, List.of(region)));
+            }
+        }
+    }
+
+    private void recordChannels(MeterReadings meter) {
+        int channelMask = 0;
+        for (SeriesChunk chunk : meter.getChunksList()) {
+            channelMask |= 1 << (chunk.getSeriesCode() % Channel.COUNT);
+        }
+        if (channelMask != 0) {
+            int firstMask = channelMasks.putIfAbsent(meter.getMeterId().hashCode(), channelMask);
+            hasSeparatedChannels |= firstMask != 0 && (firstMask & channelMask) == 0;
         }
     }
 

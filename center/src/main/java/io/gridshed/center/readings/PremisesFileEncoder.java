@@ -188,6 +188,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                     .forEach(entry -> holdSeries(entry.getKey(), entry.getValue(), summer));
         }
         fileTotals.addTotals(encodeGroup(takeHeldSeries()));
+        batches.mergeSeparatedChannels();
         skippedRows.reportDailyMeters(fileTotals);
         if (countReadings() == 0 && !hasWithdrawal) {
             throw new InvalidInputException(fileName

@@ -44,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Premises meters through the CLI, on a real center and two regions. The property {@code premises.homeCount} scales the first test. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -663,6 +664,56 @@ class PremisesMetersTest {
 
         assertThat(report.get("counted_count").asInt()).isEqualTo(2 * meterCount);
         assertThat(listNetValues("large-0")).containsExactly(7);
+    }
+
+    /** The file exceeds what the center groups at once. */
+    @Test
+    void fillsAGapFromALargeRevisionWithAllImportsBeforeAllExports() throws IOException {
+        int meterCount = 60_000;
+        registerMeters(IntStream.range(0, meterCount)
+                .mapToObj("gap-%d,gap-%<d,a"::formatted)
+                .collect(Collectors.joining("\n")));
+        Function<String, String> createRows = values -> IntStream.range(0, meterCount)
+                .mapToObj(meter -> "gap-" + meter + "," + start + ",900," + values + "\n")
+                .collect(Collectors.joining());
+        cluster.runForJson(
+                "readings import",
+                writeFile(RevisedHour.HEADER
+                        + createRows.apply("import,,missing,1")
+                        + createRows.apply("export,,missing,1")));
+
+        JsonNode report = cluster.runForJson(
+                "readings import",
+                writeFile(RevisedHour.HEADER + createRows.apply("import,9,A,2") + createRows.apply("export,2,A,2")));
+
+        assertThat(report.get("counted_count").asInt()).isEqualTo(2 * meterCount);
+        assertThat(listNetValues("gap-0")).containsExactly(7);
+        assertThat(listNetValues("gap-" + (meterCount - 1))).containsExactly(7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The hourly export counts although its import does not, so the hour is missing",
+            withExceptions = AssertionError.class)
+    void keepsACorrectedQuarterHourAfterAnHourlyRevisionOfBothDirections() throws IOException {
+        registerMeters("corrected-quarter,corrected-quarter,a");
+        Function<String, String> createRow = values -> "corrected-quarter," + start + "," + values + "\n";
+        cluster.runForJson(
+                "readings import",
+                writeFile(RevisedHour.HEADER
+                        + createRow.apply("900,import,100,A,1")
+                        + createRow.apply("900,export,0,A,1")));
+        cluster.runForJson(
+                "readings correct --reason misread",
+                writeFile(RevisedHour.HEADER + createRow.apply("900,import,700,A,0")));
+
+        cluster.runCli(
+                "readings import",
+                writeFile(RevisedHour.HEADER
+                        + createRow.apply("3600,import,440,A,2")
+                        + createRow.apply("3600,export,0,A,2")));
+
+        assertThat(listNetValues("corrected-quarter")).containsExactly(700);
     }
 
     static IntStream listSeeds() {
