@@ -15,7 +15,11 @@ The [join of lines](nem12-record-over-lines.md) takes every line that starts wit
 - A malformed record then read as values. After a day of 45 values, `400,1,96,A,,` stored 400, 1 and 96 kWh with exit status 0.
 - A short record of an ignored channel was joined with record 900, so the file was refused as truncated.
 
-The fields cannot tell a malformed record from values, and a wrong value is worse than a refusal. So the bug stays open: remove the line break to import the file.
+The fields cannot tell a malformed record from values, and a wrong value is worse than a refusal.
+
+## Cost
+
+The bug stays open. Remove the line break to import such a file.
 
 ## Tests
 
