@@ -18,7 +18,6 @@ Class A loses confirmed data, gives a wrong answer, command or payment, or is a 
 | | **All** | **144** | **105** | **39** | **0** |
 
 - **The three open groups** are waits of over 60 s after a restart or the loss of both of a device's nodes; a target that is not held after a large decrease, with dead meters or a weak vendor, or in late steps; and a test that loses its leader on a saturated machine.
-- **The open entry** is a [credit for a device that was never curtailed](bugs/unconfirmed-command-earns-credit.md).
 - **In 20 of the 40 groups that are fixed in part, the rest is of class A.** They concern chargers and vendors' queues, opt-outs and rests on firmware that omits a field, limits on the return of load, hidden OpenADR targets, restores,
   credits and biased totals, ambiguous medical lists, revoked tokens, and cancels on saturated nodes.
 - **About half of the later finds, 78, were in this round's own changes:** regressions, or gaps in a new mechanism. Reconciliation after a restore, chargers without a composite schedule and medical lists each needed four or more fixes in turn.
@@ -39,9 +38,9 @@ Class A loses confirmed data, gives a wrong answer, command or payment, or is a 
 
 | Measure | 44df8a5a | With the fixes |
 |---|---|---|
-| Dispatch; cancel, p95 in s, at 5bce6d5b | 3.6 to 4.1; 3.0 to 3.8 | 3.2 to 4.4; 2.7 to 3.5 |
-| Its first command, s | 0.35 to 0.38 | **0.41 to 0.65** |
-| Live heap per device and node, bytes | 291 to 298 | 295 to 297 |
+| Dispatch; cancel, p95 in s, at 51e6fcc9, without one disturbed run of each | 3.7 to 4.1; 2.8 to 3.3 | 4.1 to 4.4; 3.2 to 3.3 |
+| Its first command, s | 0.50 to 0.59 | **0.71 to 0.75** |
+| Live heap per device and node, bytes | 294 to 297 | 290 to 297 |
 | Dispatch in a reconnect storm, p95 in s, at 9fc0a633 | 3.3 to 4.4 | **5.1 to 6.8** |
 | Cancel in that storm, p95 in s | 3.1 to 3.6 | 3.2 to 3.3 |
 | Until its backlog is durable, s | 44 to 49 | **57 to 59** |

@@ -1,6 +1,25 @@
 # What the fixes after 44df8a5a cost
 
-Each bug's entry has its own cost. These runs compare whole versions alternately, on an otherwise idle AMD EPYC virtual machine with 32 cores. No run had a violation.
+Each bug's entry has its own cost. These runs compare whole versions alternately, on an otherwise idle AMD EPYC virtual machine with 32 cores. No run had a violation, except where its table says so.
+
+## 5M devices at 51e6fcc9
+
+`benchmarks/time_breakdown.py ./gridshed DIR`. The host delayed both first runs heavily, so only the other two compare.
+
+| Three runs, in order | 44df8a5a | 51e6fcc9 |
+|---|---|---|
+| Dispatch, p95 of the worst region, s | 5.17, 4.06, 3.67 | 8.63, 4.05, 4.43 |
+| Its first command in the worst region, s | 0.54, 0.59, 0.50 | **0.85, 0.71, 0.75** |
+| Cancel, p95 of the worst region, s | 44.72, 3.33, 2.76 | 4.65, 3.29, 3.16 |
+| Result, s | 48.8, 16.1, 14.8 | 29.1, 16.1, 16.3 |
+| Import, s | 55.2, 18.9, 24.8 | 30.1, 23.3, 21.8 |
+| Live heap per device and node, bytes | 328, 294, 297 | 305, 297, 290 |
+| Violations | **5,040**, 0, 0 | 0, 0, 0 |
+| The result's error, % | -17.2, -26.9, -0.2 | -4.1, 0.0, -1.6 |
+| CPU of the whole run, s | 9,314, 6,413, 6,821 | 8,764, 6,589, 6,596 |
+| The host's delay of the virtual CPUs, s | 4,587, 7, 221 | 1,927, 24, 31 |
+
+Only the first command is later in every run. We did not keep the failed run's history, and did not trace the release's errors.
 
 ## A reconnect storm of 5M devices
 

@@ -35,3 +35,14 @@ Nodes were killed, paused or cut off 24 times, and connectors 18 times, and a re
 
 `fault-tests/manual_procedures.py` passed whole, once: the upgrade and 17 procedures, with 41 checks in 25 minutes. Directed tests found four bugs of class A in procedures after a second fault.
 Never run on real processes: `archive adopt --from-credentials`, the runbook for a round's checksum, and the installation under systemd.
+
+## At 418e0fad
+
+Another tester repeated `run_load.py` with seed 4201, payments, markets, webhooks and the loss of sites: 2 restores, 7 partitions, 6 pauses, 5 kills and stops, and 2 old disks.
+
+| P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 | P10 | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 63,838 | 35,710 | 689 | 36,884 | 10,571 | 849 | 8,364 | 1,882 | 1,329 | 5,485 | 0 |
+
+Other checks reported five violations. One is a tie between two of ERCOT's baseline days, and two match a known false report of market shares. Two nodes were unready after 120 s, on four saturated cores, which is not traced.
+`manual_procedures.py` passed whole again. At ae8fe9a1, `check-upgrade.sh` passed from 44df8a5a and each of the four earlier commits. The regressions that tests of these commits found were fixed afterwards, and no record followed those fixes.

@@ -10,6 +10,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A briefly missed gap settled a long row's rebound](long-row-in-missed-gap.md)
 - [A bucket with Object Lock refuses every write, and exports are not durable](object-lock-refuses-archive.md)
 - [A burst of TLS handshakes starved a cancel's connection](handshake-burst-starves-cancel.md)
+- [A busy log never refilled its lost archive](busy-log-does-not-refill-archive.md)
 - [A busy region caused a final refusal](busy-region-refused-as-cut-off.md)
 - [A cancel of a finished event changed a later event's result](late-cancel-revises-finished-event.md)
 - [A cancel with a ramp dropped a pending amend](ramp-cancel-drops-amend.md)
@@ -105,6 +106,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A lagging node stored readings of moved devices and revoked keys](lagging-node-stores-readings.md)
 - [A large `--device-file` was half applied](device-file-half-applied.md)
 - [A large correction with all imports before all exports was refused](large-correction-sorted-by-direction.md)
+- [A large revision with all imports before all exports reported false conflicts](large-revision-sorted-by-direction.md)
 - [A late amend revived an event after its hard end](late-amend-revives-event.md)
 - [A late postponement settled the whole pause](late-postponement-settles-pause.md)
 - [A late report ends an opt-out](late-report-ends-opt-out.md)
@@ -121,6 +123,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A market adjusted a battery's baseline](market-adjusts-battery-baseline.md)
 - [A market counted a member on a date without a baseline](market-counts-member-without-baseline.md)
 - [A market excluded members where the event had no round](market-without-round-excludes-members.md)
+- [A market export of several dates read each group separately](market-export-reads-each-group-separately.md)
 - [A market ignored a move or a change of home during the event](market-omits-changes-in-event.md)
 - [A medical list failed at a region's URL](medical-list-at-region-url.md)
 - [A medical list was added twice after a restore of the center](medical-list-duplicated-after-restore.md)
@@ -258,6 +261,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A slow readings log multiplied its own load, and never recovered](readings-overload-outlasts-stall.md)
 - [A small event took a new device every 20 seconds](small-event-cycles-devices.md)
 - [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
+- [A sparse import computed the rows of its whole range](sparse-import-scans-the-range.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
 - [A standing OpenADR event got no dispatch](standing-openadr-event-refused.md)
 - [A standing OpenADR event shed again after every region had cancelled it](later-event-ignores-unmerged-cancel.md)
@@ -287,7 +291,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A viewer's searches delay a cancel](searches-delay-cancel.md)
 - [A voter elected itself while it caught up through a period with one voter](replay-of-sole-voter-period.md)
 - [A voter on a slow link received the same entries again and again](append-repeated-on-slow-link.md)
-- [A wrapped NEM12 record was refused if a line started with a value such as 200](nem12-value-equals-record-type.md)
+- [A wrapped NEM12 record is refused if a line starts with a value such as 200](nem12-value-equals-record-type.md)
 - [A wrong clock began the next season for good](unconfirmed-time-starts-season.md)
 - [After a change of home, another home was paid](past-follows-present-registry.md)
 - [After a failed mount, the center acknowledged imports and could not be restored](failed-mount-blocks-center-restore.md)
@@ -344,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An event that ended before the duration limit lost its shed to the rotation](rotation-within-duration-limit.md)
 - [An event was listed as finished while offline devices were curtailed](finished-event-still-curtails.md)
 - [An event was refused over a field that has no effect](openadr-unused-field.md)
+- [An event without curtailed devices at its end got the longest restore window](released-devices-lengthen-restore-window.md)
 - [An event's later dates had the baseline of its first](later-date-has-first-dates-baseline.md)
 - [An event's own action distorted other previews](own-action-distorts-previews.md)
 - [An event's status omitted the leases of a lost cell](release-count-omits-lost-leases.md)
@@ -359,6 +364,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An exemption was listed as in force while its region was cut off](list-shows-unconfirmed-exemption-in-force.md)
 - [An export to a full disk exited with 0](export-to-full-disk.md)
 - [An extension that a partition delayed past the end was acknowledged and dropped](openadr-lost-extension.md)
+- [An hourly revision of both directions removes a corrected quarter hour](hourly-revision-removes-a-correction.md)
 - [An import after a month of events stopped a region for good](saved-records-exhaust-heap.md)
 - [An import after a restore was credited by both regions of a moved device](import-after-restore-paid-twice.md)
 - [An import counted a row that lost to a concurrent upload](import-races-with-upload.md)
@@ -376,6 +382,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An operator's amend outlasted the next step](openadr-operator-amend-outlasts-step.md)
 - [An operator's cancel did not end an OpenADR event](openadr-operator-cancel-not-final.md)
 - [An opt-out during the upgrade excluded another vendor's group for good](upgrade-excludes-other-vendors-group.md)
+- [An opt-out that had ended excluded two vendors' groups for good](opt-out-excludes-groups-for-good.md)
 - [An opt-out without a counter is ignored](opt-out-without-counter-ignored.md)
 - [An ordinary row of a medical list exempted another home, and refused later files](guessed-reading-of-an-ordinary-row.md)
 - [An outage of the archive keeps exemptions pending](archive-outage-keeps-exemptions-pending.md)

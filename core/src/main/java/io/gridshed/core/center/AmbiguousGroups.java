@@ -14,19 +14,19 @@ import org.roaringbitmap.RoaringBitmap;
  * A device with {@code has_ambiguous_group} may be in any connector's group of its group's name. That flag protects it only in the regions
  * that know the device, and until the name changes. Beyond that, those groups become its former groups.
  *
- * @param filterRestricted returns those of its argument's devices that a restriction for all events covers
+ * @param filterExempt returns the exempt ones of its argument's devices. A former group outlasts its cause, so an opt-out adds none
  */
-record AmbiguousGroups(DeviceDirectory directory, UnaryOperator<RoaringBitmap> filterRestricted) {
+record AmbiguousGroups(DeviceDirectory directory, UnaryOperator<RoaringBitmap> filterExempt) {
     /**
-     * Gives each restricted, ambiguous device with the group name of one of {@code devices} the groups of that name that have a member in
+     * Gives each exempt, ambiguous device with the group name of one of {@code devices} the groups of that name that have a member in
      * another region. Returns the changed devices. Their own regions need no update, since they have the flag.
      */
     RoaringBitmap addGroupsOfOtherRegions(RoaringBitmap devices) {
         VendorGroups groups = directory.getVendorGroups();
-        RoaringBitmap restricted =
-                filterRestricted.apply(groups.filterAmbiguousDevices(groups.findDevicesWithSameGroupName(devices)));
+        RoaringBitmap exempt =
+                filterExempt.apply(groups.filterAmbiguousDevices(groups.findDevicesWithSameGroupName(devices)));
         var changed = new RoaringBitmap();
-        groups.groupRecipients(restricted).forEach((ownGroup, recipients) -> {
+        groups.groupRecipients(exempt).forEach((ownGroup, recipients) -> {
             RoaringBitmap members = RoaringBitmap.and(recipients, groups.findMembers(ownGroup));
             for (VendorGroup group : listGroupsOfSameName(members)) {
                 Set<String> regions = groups.findMembers(group).stream()
@@ -48,7 +48,7 @@ record AmbiguousGroups(DeviceDirectory directory, UnaryOperator<RoaringBitmap> f
     }
 
     /**
-     * Returns {@code earlier} with the groups of its name as former groups, if {@code imported} clears its flag, and the device is restricted
+     * Returns {@code earlier} with the groups of its name as former groups, if {@code imported} clears its flag, and the device is exempt
      * or leaves its connector. Any other change of a group must not exclude an unrelated vendor's.
      *
      * @param groupsByName a cache for one batch
@@ -60,7 +60,7 @@ record AmbiguousGroups(DeviceDirectory directory, UnaryOperator<RoaringBitmap> f
         }
         RoaringBitmap device = RoaringBitmap.bitmapOf(directory.findDeviceIndex(earlier.getDeviceId()));
         if (earlier.getConnector().equals(imported.getConnector())
-                && filterRestricted.apply(device).isEmpty()) {
+                && filterExempt.apply(device).isEmpty()) {
             return earlier;
         }
         return earlier.toBuilder()

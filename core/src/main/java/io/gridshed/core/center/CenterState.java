@@ -85,7 +85,7 @@ public final class CenterState {
             directory,
             outbox,
             version,
-            new AmbiguousGroups(directory, devices -> getRestrictions().filterRestrictedDevices(devices)));
+            new AmbiguousGroups(directory, devices -> getRestrictions().filterExemptDevices(devices)));
     private final DeviceTransfers transfers;
     private final DeviceResender resender;
     private final Enrollment enrollment;

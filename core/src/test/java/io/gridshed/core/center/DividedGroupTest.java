@@ -188,6 +188,18 @@ class DividedGroupTest {
     }
 
     @Test
+    void excludesNoGroupInAnotherRegionForGoodAfterAnOptOut() {
+        convertAmbiguousGroups("south");
+
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(createExemption().setKind(RestrictionKind.RESTRICTION_KIND_OPT_OUT)));
+        center.deliverAllItems();
+
+        assertThat(center.state.getDirectory().getRecord(1).getFormerGroupsList())
+                .isEmpty();
+    }
+
+    @Test
     void excludesNoGroupOfTheSameNameForAnUnrestrictedDevice() {
         convertAmbiguousGroups("north");
         releaseDevice("d0", "south");
