@@ -23,3 +23,7 @@ If the archive is as old as the disks, it keeps the later entries. A restore the
 Reads at the operator API still show the old state.
 
 **Tests.** `RolledBackCenterTest`, whose six tests failed without the fix.
+`ReconciliationTest.deliversNoChangeThatWasCommittedBeforeTheRollbackWasDetected` checks that the recorded rollback alone holds the outbox.
+
+**A race in the test.** `deliversOnlyTheAmendsOfEventsThatLostNoRevision` failed in 1 of 120 runs. All leaders shared one `conflictsWithArchive`, which the test cleared after `Reconciler.close`, and that does not wait.
+In 6 of those runs the old leader's deliverer, already interrupted, read the cleared value and started the held revision. The value is now constant for each leader. The assertions are unchanged.

@@ -14,6 +14,7 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.csv.ColumnMapping;
@@ -35,6 +36,7 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
@@ -461,6 +463,42 @@ class ReconciliationTest {
         assertThatThrownBy(() -> services.programs().putProgram(createCaller("new"), "new", limits))
                 .isInstanceOf(ProblemException.class)
                 .hasMessageContaining("The center has lost committed changes");
+    }
+
+    @Test
+    void deliversNoChangeThatWasCommittedBeforeTheRollbackWasDetected(@TempDir Path snapshotDirectory)
+            throws IOException {
+        var limits = new ProgramLimits(1, null, null, null);
+        String tokenId = services.tokens()
+                .issueToken(createCaller("issue"), new TokenRequest("user", Role.DISPATCHER, null))
+                .tokenId();
+        var oldState = new CenterStateMachine(new ResultVersionChains());
+        InMemoryLog oldLog = log.restoreInto(oldState, snapshotDirectory);
+        services.programs().putProgram(createCaller("lost1"), "lost1", limits);
+        services.programs().putProgram(createCaller("lost2"), "lost2", limits);
+        long lostSequence = leaderReplica.readState(state -> state.getOutbox().getLastSequence());
+        reconciler.close();
+        north.isStatusFailing = true;
+        south.isStatusFailing = true;
+        startLeader(oldState, oldLog);
+        shortTimeoutServices.programs().putProgram(createCaller("early"), "early", limits);
+        long earlySequence = oldState.readState(state -> state.getOutbox().getLastSequence());
+        north.isStatusFailing = false;
+        south.isStatusFailing = false;
+        waitForState("north", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+        waitForState("south", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+
+        // The revocation is committed, so no cell is ahead any more, and only the recorded rollback holds the outbox.
+        assertThatThrownBy(() -> services.tokens().revokeToken(createCaller("revoke"), "other", tokenId))
+                .hasMessageContaining("The center has lost committed changes");
+        long lastSequence = oldState.readState(state -> state.getOutbox().getLastSequence());
+        assertThat(lastSequence).isGreaterThanOrEqualTo(lostSequence);
+        north.statusCalls.drainPermits();
+        waitUntil().until(() -> north.statusCalls.availablePermits() >= 3);
+
+        int pendingCount =
+                oldState.readState(state -> state.getOutbox().countChanges(List.of("north", "south"), earlySequence));
+        assertThat(pendingCount).isEqualTo(2);
     }
 
     @Test

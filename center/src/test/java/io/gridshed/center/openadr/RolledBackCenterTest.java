@@ -13,6 +13,10 @@ import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramLimits;
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.RecordRollback;
+import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.EventSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A center that has started from an old disk, and knows it. */
 class RolledBackCenterTest {
@@ -132,7 +137,7 @@ class RolledBackCenterTest {
                         createCaller("lost"),
                         new ExemptionRequest(null, null, List.of("h1"), "Life support", null, null)));
         center.stopAfterDeliveries();
-        center.startOnOldDisk(oldDisk);
+        center.startOnOldDisk(oldDisk, /* conflictsWithArchive= */ false);
         assertRolledBack(this::putProgram);
         assertRolledBack(this::cancelAllEvents);
 
@@ -142,14 +147,29 @@ class RolledBackCenterTest {
         createEvent("new");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The state does not record whether a rollback precedes the last restore",
+            withExceptions = ProblemException.class)
+    void createsAnEventAfterAnEarlierReleasesRestoreThatKeptTheRollback() throws IOException {
+        RestoredKeysTest.importDevice(center);
+        restoreCenter(center.captureSnapshot());
+        // As after a restore by 44df8a5a, the flag is set although the cell has no change that the center lacks.
+        center.replica.appendEntry(CenterEntry.newBuilder()
+                .setRecordRollback(RecordRollback.newBuilder()
+                        .setCell(CellIdentity.newBuilder().setRegion("north").setCellId("cell"))
+                        .setRollback(Rollback.ROLLBACK_CENTER)));
+
+        createEvent("new");
+    }
+
     /** Returns the state that the archive has, which includes the changes of {@code submitLostRequests}. */
     private Path rollBackCenter(Runnable submitLostRequests) throws IOException {
         Path oldDisk = center.captureSnapshot();
         submitLostRequests.run();
         Path archive = center.captureSnapshot();
         center.stopAfterDeliveries();
-        center.conflictsWithArchive = true;
-        center.startOnOldDisk(oldDisk);
+        center.startOnOldDisk(oldDisk, /* conflictsWithArchive= */ true);
         // The archive accepts no entry of a log that conflicts with it.
         center.createBackup();
         return archive;
@@ -157,7 +177,6 @@ class RolledBackCenterTest {
 
     private void restoreCenter(Path archive) throws IOException {
         center.stopLeader();
-        center.conflictsWithArchive = false;
         center.restoreBackup(archive);
     }
 

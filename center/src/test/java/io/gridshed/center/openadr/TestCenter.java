@@ -93,8 +93,6 @@ final class TestCenter implements Closeable {
     /** If positive, the center's clock is ahead by this much, and no region has checked it. */
     volatile long uncheckedOffsetMillis;
 
-    volatile boolean conflictsWithArchive;
-
     private final AtomicLong epochMillis = new AtomicLong(START.toEpochMilli());
     private final Map<String, List<ResultVersion>> versionsByEventId = new ConcurrentHashMap<>();
     private final Closer closer = Closer.create();
@@ -257,10 +255,14 @@ final class TestCenter implements Closeable {
     }
 
     /** Starts a stopped center from {@code snapshot} alone, and waits until it has detected the rollback. */
-    void startOnOldDisk(Path snapshot) throws IOException {
+    void startOnOldDisk(Path snapshot, boolean conflictsWithArchive) throws IOException {
         var oldState = new CenterStateMachine(new ResultVersionChains());
         oldState.restoreSnapshot(snapshot);
-        startLeader(oldState, new InMemoryLog(oldState), ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+        startLeader(
+                oldState,
+                new InMemoryLog(oldState),
+                ClusterHealth.RegionState.CENTER_ROLLED_BACK,
+                conflictsWithArchive);
     }
 
     void stopLeader() throws IOException {
@@ -413,11 +415,15 @@ final class TestCenter implements Closeable {
     }
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
-        startLeader(stateMachine, newLog, ClusterHealth.RegionState.READY);
+        startLeader(stateMachine, newLog, ClusterHealth.RegionState.READY, /* conflictsWithArchive= */ false);
     }
 
+    /** @param conflictsWithArchive is constant for each leader, because its tasks can still run after it has been closed */
     private void startLeader(
-            CenterStateMachine stateMachine, InMemoryLog newLog, ClusterHealth.RegionState expectedState) {
+            CenterStateMachine stateMachine,
+            InMemoryLog newLog,
+            ClusterHealth.RegionState expectedState,
+            boolean conflictsWithArchive) {
         log = newLog;
         leaderState = stateMachine;
         leader = Closer.create();
