@@ -60,7 +60,7 @@ public final class LogRestorer {
     private String writer = WRITER;
     private int prerequisiteGeneration;
     private long prerequisiteIndex;
-    private int dependentGeneration;
+    private @Nullable LogRestorer dependent;
 
     /** The arguments with which every replica of a restored log is created. */
     public record RestoredLog(long term, long lastIndex, Path snapshotDirectory) {}
@@ -203,7 +203,7 @@ public final class LogRestorer {
     public void deferCommit(LogRestorer prerequisite, long lastIndex) {
         prerequisiteIndex = lastIndex;
         prerequisiteGeneration = prerequisite.getNextGeneration();
-        prerequisite.dependentGeneration = getNextGeneration();
+        prerequisite.dependent = this;
     }
 
     /** Reads and authenticates every object that a restore needs. */
@@ -288,9 +288,10 @@ public final class LogRestorer {
 
     /** A dependent log whose last records are missing repeats their generations, to which no earlier prefix applies. */
     private List<RetainedPrefix> listRetainedPrefixes() {
-        if (dependentGeneration == 0) {
+        if (dependent == null) {
             return List.of();
         }
+        int dependentGeneration = dependent.getNextGeneration();
         RetainedPrefix retained = RetainedPrefix.newBuilder()
                 .setLastIndex(hasReplayed ? replayEnd.head().getPosition().getIndex() : 0)
                 .setReadingsGeneration(dependentGeneration)
@@ -302,8 +303,9 @@ public final class LogRestorer {
                 .toList();
     }
 
+    /** Each restore point has started a generation, also if this location has no record of it. */
     private int getNextGeneration() {
-        return end.head().getGeneration() + 1;
+        return Math.max(end.head().getGeneration(), sourceRestorePoints.size()) + 1;
     }
 
     private void discardRecordsFrom(long sequence) throws IOException {

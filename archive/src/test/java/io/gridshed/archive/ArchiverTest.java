@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiverTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
@@ -354,17 +355,57 @@ class ArchiverTest {
         assertThat(compareArchive(first, 0)).isEqualTo(ArchiveOrder.DIVERGED);
     }
 
+    @Test
+    void continuesAtTheFirstLocationAfterAReturnToABackupElsewhere() throws IOException {
+        TestReplica first = restoreReplica(/* nowMillis= */ 1);
+        TestReplica backup = startReplica(first);
+        first.archiveEntries("abandoned", 2, SECOND);
+
+        TestReplica returned = restoreBackupAtEmptyLocation(backup);
+
+        assertThat(returned.runArchiver(SECOND)).isEqualTo(ArchiverState.CURRENT);
+        assertThat(replayArchive()).isEqualTo(returned.state.entries);
+        assertThat(first.runArchiver(MINUTE)).isEqualTo(ArchiverState.SUPERSEDED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Neither the backup nor the empty location shows a generation that started after the backup",
+            withExceptions = AssertionError.class)
+    void continuesAtTheFirstLocationAfterAReturnToABackupThatPrecedesItsRestore() throws IOException {
+        restoreReplica(/* nowMillis= */ 1).archiveEntries("abandoned", 2, SECOND);
+
+        assertThat(restoreBackupAtEmptyLocation(leader).runArchiver(SECOND)).isEqualTo(ArchiverState.CURRENT);
+    }
+
+    /** Returns a replica that archives to {@link #store}, which the restore has not read. */
+    private TestReplica restoreBackupAtEmptyLocation(TestReplica backup) throws IOException {
+        Path snapshot = Files.createTempDirectory(directory, "backup");
+        backup.recorder.captureSnapshot().writeTo(snapshot);
+        long lastIndex = backup.log.getStatus().appliedIndex();
+        LogRestorer restorer =
+                LogRestorer.openArchive(TestReplica.openArchive(new DirectoryStore(directory.resolve("temporary"))));
+        restorer.markBackupSource(/* backupMillis= */ 2);
+        restorer.continueSnapshot(snapshot, lastIndex);
+        Path staged = Files.createTempDirectory(directory, "snapshot");
+        backup.state.captureSnapshot().writeTo(staged);
+        return startRestoredReplica(restorer.startGeneration(staged, lastIndex + 1, /* nowMillis= */ 3));
+    }
+
     private TestReplica restoreReplica(long nowMillis) throws IOException {
         LogRestorer restorer = LogRestorer.openArchive(TestReplica.openArchive(store));
         var state = new TestReplica.ListStateMachine();
         restorer.replayArchive(state, directory.resolve("replay"));
         Path snapshot = Files.createTempDirectory(directory, "snapshot");
         state.captureSnapshot().writeTo(snapshot);
-        LogRestorer.RestoredLog log = restorer.startGeneration(snapshot, restorer.getRestoredIndex(), nowMillis);
+        return startRestoredReplica(restorer.startGeneration(snapshot, restorer.getRestoredIndex(), nowMillis));
+    }
+
+    private TestReplica startRestoredReplica(LogRestorer.RestoredLog log) throws IOException {
         TestReplica restored = startReplica(null);
         // The in-memory log reaches an index only by entries.
         restored.appendEntries("replaced", (int) log.lastIndex());
-        restored.recorder.restoreSnapshot(snapshot);
+        restored.recorder.restoreSnapshot(log.snapshotDirectory());
         restored.term = log.term();
         return restored;
     }
