@@ -221,10 +221,16 @@ class RestoreSourceEndToEndTest {
         cluster.startSite("center");
         rebuildNorth();
         JsonNode north = cluster.runForJson("region status").at("/regions/0");
-        assertThat(north.get("device_count").asInt()).isOne();
+        assertThat(north.get("device_count").asInt()).isEqualTo(2);
         assertThat(north.get("exempt_count").asInt()).isOne();
         runCommand("device import", lostFile);
         runCommand("device exempt d2 --reason dialysis");
+        // The center lists the counts of the region's last status report.
+        await().atMost(InProcessCluster.TIMEOUT).untilAsserted(() -> {
+            JsonNode status = cluster.runForJson("region status").at("/regions/0");
+            assertThat(status.get("device_count").asInt()).isEqualTo(2);
+            assertThat(status.get("exempt_count").asInt()).isEqualTo(2);
+        });
     }
 
     private void checkLostRunIsOffset() throws IOException {

@@ -79,6 +79,9 @@ public final class CenterRecovery {
     void mergeCells() {
         inputs.cells().forEach(this::checkArchiveIsComplete);
         raiseCounters();
+        if (inputs.isBackup()) {
+            center.createDeviceRecovery().recoverDevices(inputs.cells(), inputs.nowMillis());
+        }
         mergeSets();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);

@@ -362,6 +362,10 @@ public final class CenterState {
         new CenterRecovery(this, inputs).mergeCells();
     }
 
+    DeviceRecovery createDeviceRecovery() {
+        return new DeviceRecovery(directory, coverage, transfers, formerRegions);
+    }
+
     /** Returns whether this state has ever been restored from a backup. */
     public boolean wasRestored() {
         return auditLog.containsRestore();
