@@ -95,6 +95,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A group curtails an exempt member that has changed its connector](connector-change-curtails-exempt-member.md)
 - [A group of two device types is selected but never commanded](mixed-group-never-commanded.md)
 - [A header with a digit passed for the first row under a title](header-taken-for-data.md)
+- [A healthy center counted as rolled back at its first archive location](backup-restore-reuses-generation.md)
 - [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
 - [A home saw its device's curtailments in an earlier home](new-home-sees-earlier-curtailments.md)
 - [A home that obeyed a lost command was flagged `ineligible`](lost-command-costs-credit.md)
@@ -399,6 +400,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Credits went to the wrong homes](credits-follow-rows.md)
 - [Dead meters without history nearly doubled the shed](dead-meters-without-history.md)
 - [Devices held a cancelled event for over 60 s after every node had restarted](slow-cancel-after-restart.md)
+- [Devices of an import that a restored center lacked stayed curtailed, and could not be imported again](restored-center-lacks-imported-devices.md)
 - [Devices that a postponed event had begun to curtail stayed controls of another](postponed-event-spoils-controls.md)
 - [Devices that had returned counted as commanded](returned-devices-count-as-commanded.md)
 - [Devices that never began were charged an event and a rest](unstarted-devices-are-charged.md)
@@ -556,6 +558,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The upgrade curtailed exempt homes that 44df8a5a had protected](upgrade-window-curtails-exempt-home.md)
 - [The upgrade from 0.1.0 made a cell's replicas diverge](upgrade-diverges-replicas.md)
 - [The upgrade from f5ea7f3c began to curtail unmetered devices](upgrade-curtails-unmetered-devices.md)
+- [The upgrade stops a center whose earlier restore kept `center_rolled_back`](upgrade-keeps-stale-center-rollback.md)
 - [Three meter formats were misread](meter-formats-misread.md)
 - [Through an MQTT connector, a sync without a majority got no answer](relayed-sync-gets-no-answer.md)
 - [Tomorrow's preview omitted the devices that rest today](day-ahead-preview.md)
