@@ -12,21 +12,21 @@ Class A loses confirmed data, gives a wrong answer, command or payment, or is a 
 | | B | 21 | 6 | 12 | 3 |
 | | C | 6 | 2 | 4 | 0 |
 | | **All** | **81** | **38** | **40** | **3** |
-| Found since, in entries | A | 100 | 68 | 32 | 0 |
-| | B | 34 | 28 | 6 | 0 |
-| | C | 10 | 9 | 1 | 0 |
-| | **All** | **144** | **105** | **39** | **0** |
+| Found since, in entries | A | 106 | 70 | 36 | 0 |
+| | B | 40 | 29 | 9 | 2 |
+| | C | 13 | 11 | 1 | 1 |
+| | **All** | **159** | **110** | **46** | **3** |
 
 - **The three open groups** are waits of over 60 s after a restart or the loss of both of a device's nodes; a target that is not held after a large decrease, with dead meters or a weak vendor, or in late steps; and a test that loses its leader on a saturated machine.
 - **In 20 of the 40 groups that are fixed in part, the rest is of class A.** They concern chargers and vendors' queues, opt-outs and rests on firmware that omits a field, limits on the return of load, hidden OpenADR targets, restores,
   credits and biased totals, ambiguous medical lists, revoked tokens, and cancels on saturated nodes.
-- **About half of the later finds, 78, were in this round's own changes:** regressions, or gaps in a new mechanism. Reconciliation after a restore, chargers without a composite schedule and medical lists each needed four or more fixes in turn.
+- **About half of the later finds, 90, were in this round's own changes:** regressions, or gaps in a new mechanism. Reconciliation after a restore, chargers without a composite schedule and medical lists each needed four or more fixes in turn.
 
 ### How we counted
 
 - A **group** is one row of the list with which the round began. That list joined the bugs of one cause, so a group has from one to over ten, and it is not comparable with an entry.
   It left out speed, the accuracy of forecasts, intended behavior, and what lies outside the fault model.
-- An **entry** is a file that was added to [bugs/](bugs/README.md) after 44df8a5a. Of 279, 135 describe a known group or continue an earlier entry, and count only there. One entry can have several symptoms.
+- An **entry** is a file that was added to [bugs/](bugs/README.md) after 44df8a5a. Of 294, 135 describe a known group or continue an earlier entry, and count only there. One entry can have several symptoms.
   Finds without an entry are not counted: those that have only a row in the known issues, and those of the [audit](audit-of-zones-sites-and-markets.md) that d28e4255 fixed.
 - **Fixed in part** means that some trigger remains, however narrow. It keeps the class of the whole, and includes limits that we believe no fix can remove.
 - Each state is from reading the entries, the history and the known issues. Nothing was run again for this table; the [independent scripts](independent-scripts.md) have their own verdicts.

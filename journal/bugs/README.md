@@ -35,6 +35,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A changed season start erased counts, or reset none](season-start-and-counts.md)
 - [A charger accepted every RFID tag](charger-accepts-every-tag.md)
 - [A charger confirms its release, and its exemption stays pending](unreachable-confirmation-dropped.md)
+- [A charger got no command after a cancel and another event's takeover](withheld-directive-loses-its-wake-up.md)
 - [A charger that reconnected after its release stayed at 0 A](reconnected-charger-not-resumed.md)
 - [A charger whose state was delayed stayed at its resuming limit](delayed-state-prolongs-resume.md)
 - [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)

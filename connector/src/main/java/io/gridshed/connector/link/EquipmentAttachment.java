@@ -99,6 +99,8 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     public Optional<Directive> findDirective() {
         DirectiveState present = readState();
         if (present != null && present.directive().isCurtailment() && !maySend(present)) {
+            // Also while a refresh is pending, since a newer state has ended the wait of its predecessor.
+            context.thread().submitTask(() -> isListenerWaiting = true);
             requestRefresh();
             return Optional.empty();
         }
@@ -349,7 +351,6 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     private void requestRefresh() {
         if (isRefreshPending.compareAndSet(false, true)) {
             context.thread().submitTask(() -> {
-                isListenerWaiting = true;
                 var _ = refreshDirective().whenComplete((_, _) -> isRefreshPending.set(false));
             });
         }

@@ -111,6 +111,25 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, Devi
         assertThat(device.findDirective()).isPresent();
     }
 
+    /** The case of simulation seed 9300187. */
+    @Test
+    void notifiesTheListenerOfADirectiveThatWasWithheldDuringAnEarlierRefresh() {
+        answerSyncs(createRelease(4, 0), 1000);
+        syncResponse = null;
+        for (int index = 5; index <= 6; index++) {
+            deliverPush(createCurtailment(index).setWriteByMs(nowMillis - 1000));
+            runFor(20);
+            assertThat(device.findDirective()).isEmpty();
+            runFor(20);
+        }
+        int earlierChangeCount = changeCount;
+
+        pushCommand(createCurtailment(6));
+
+        assertThat(changeCount).isGreaterThan(earlierChangeCount);
+        assertThat(device.findDirective()).isPresent();
+    }
+
     @Test
     void withholdsACurtailmentThatWasPushedDuringAPause() {
         answerSyncs(createRelease(4, 0), 1000);
