@@ -18,9 +18,10 @@ Class A loses confirmed data, gives a wrong answer, command or payment, or is a 
 | | **All** | **159** | **110** | **46** | **3** |
 
 - **The three open groups** are waits of over 60 s after a restart or the loss of both of a device's nodes; a target that is not held after a large decrease, with dead meters or a weak vendor, or in late steps; and a test that loses its leader on a saturated machine.
+- **The three open entries** are a [stale rollback that blocks an upgraded center](bugs/upgrade-keeps-stale-center-rollback.md), an [hourly revision that removes a correction](bugs/hourly-revision-removes-a-correction.md), and a [refused NEM12 line](bugs/nem12-value-equals-record-type.md).
 - **In 20 of the 40 groups that are fixed in part, the rest is of class A.** They concern chargers and vendors' queues, opt-outs and rests on firmware that omits a field, limits on the return of load, hidden OpenADR targets, restores,
   credits and biased totals, ambiguous medical lists, revoked tokens, and cancels on saturated nodes.
-- **About half of the later finds, 90, were in this round's own changes:** regressions, or gaps in a new mechanism. Reconciliation after a restore, chargers without a composite schedule and medical lists each needed four or more fixes in turn.
+- **Over half of the later finds, 90, were in this round's own changes:** regressions, or gaps in a new mechanism. Reconciliation after a restore, chargers without a composite schedule and medical lists each needed four or more fixes in turn.
 
 ### How we counted
 
@@ -57,4 +58,5 @@ No slowdown was isolated to one fix, and later commits were not compared. Most e
 | [Readings fill no disk](bugs/readings-fill-every-disk.md) | 5% of each voter's disk, at most 4 GiB, stays free |
 | [Old readings have a second copy](bugs/old-readings-lose-their-only-copy.md) | Backups grow by them, and `--verify` needs a restore's disk space |
 | [No payment run is repeated after a restore](bugs/restore-without-witness-pays-twice.md) | The first approval can need `payment reconcile`, and each needs one reachable region |
+| [A center on old disks acknowledges nothing](bugs/rolled-back-center-acknowledges-requests.md) | It creates no event, not even an emergency, until it is restored |
 | [New versions of the logs](bugs/version-5-changed-in-place.md) | An upgrade goes one whole site at a time, and sites of the two releases are cut off from each other |

@@ -46,3 +46,8 @@ Another tester repeated `run_load.py` with seed 4201, payments, markets, webhook
 
 Other checks reported five violations. One is a tie between two of ERCOT's baseline days, and two match a known false report of market shares. Two nodes were unready after 120 s, on four saturated cores, which is not traced.
 `manual_procedures.py` passed whole again. At ae8fe9a1, `check-upgrade.sh` passed from 44df8a5a and each of the four earlier commits. The regressions that tests of these commits found were fixed afterwards, and no record followed those fixes.
+
+## New simulation seeds
+
+Of 751 seeds at a6e293d4, ae8fe9a1 and 0a186b5b, three failed: [two changes of home](bugs/home-change-during-draw.md), of which one is fixed, and a [lost notification](bugs/withheld-directive-loses-its-wake-up.md), which is fixed.
+Seed 12, which every test run has, [failed](bugs/renewal-starts-declined-curtailment.md) too. A seed takes 5 to 10 s of CPU, and the planned 10,000 were not run; at this rate they would find more.

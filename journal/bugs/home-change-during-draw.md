@@ -13,3 +13,8 @@
 | **One minute** | Needs no stored field. A draw that takes longer to commit is still missed |
 
 **Test.** `ResultParticipantsTest.keepsAHomeInOneArmIfAControlJoinsItBetweenTheDrawAndItsCommit`.
+
+## Still open
+
+Seed 9300222 fails the same check at 0a186b5b. The first selection came 4 s after the start. In between, a device left its home, whose other device was then treated.
+By the trace and the code, the roster had it as eligible with the former home only, so it does not count as changed, and it was drawn singly. Left to try: compare its homes with the one at the first selection too.
