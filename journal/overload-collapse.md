@@ -134,3 +134,6 @@ We infer that the shards, whose nice value is above the simulator's, got too lit
 
 It had **2 violations of P4**, in 29M cases. Both devices had been offline at the first cancel, and returned during the event of 3.4M. Their requests left within 2 and 5 s, and they applied their releases only after 67 and 61 s.
 Their simulator lagged by under 0.2 s in each of their rows, so both are the product's. The capacity model showed [a cause](bugs/overdue-release-waits-behind-pushes.md).
+
+With that fix, at 51e6fcc9, a run beside builds and tests at a load average of 160 to 190 **collapsed, with 1,614 violations of P4**. The servers got about 10 cores, and the simulator's lag had a p99 of 2 s.
+The event of 3.4M took 39 s and its cancel 40 s. The last event and its cancel did not reach 95%. We read no device's record. In the capacity model, the same sequence differs little with and without the fix.

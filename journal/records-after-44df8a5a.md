@@ -45,7 +45,17 @@ Another tester repeated `run_load.py` with seed 4201, payments, markets, webhook
 | 63,838 | 35,710 | 689 | 36,884 | 10,571 | 849 | 8,364 | 1,882 | 1,329 | 5,485 | 0 |
 
 Other checks reported five violations. One is a tie between two of ERCOT's baseline days, and two match a known false report of market shares. Two nodes were unready after 120 s, on four saturated cores, which is not traced.
-`manual_procedures.py` passed whole again. At ae8fe9a1, `check-upgrade.sh` passed from 44df8a5a and each of the four earlier commits. The regressions that tests of these commits found were fixed afterwards, and no record followed those fixes.
+`manual_procedures.py` passed whole again. At ae8fe9a1, `check-upgrade.sh` passed from 44df8a5a and each of the four earlier commits.
+
+## At dd5502a8, after the last fix
+
+The authors, and not an independent tester, ran `run_load.py --seed 4301 --duration-s 300 --with payments equipment site_loss`, with 38 faults of nodes and sites, three of them lost sites, and 24 of connectors and clouds. All 126 checks held.
+
+| P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 | P10 |
+|---|---|---|---|---|---|---|---|---|---|
+| 36,974 | 22,041 | 611 | 19,863 | 12,376 | 901 | 9,324 | 3,557 | 1,440 | 6,163 |
+
+Of the [independent scripts](independent-scripts.md), only the 23 on meter files (at 47b575e0) and the 20 on vendors ran again. All passed, except one that needs 17 minutes and was stopped after 10.
 
 ## New simulation seeds
 
