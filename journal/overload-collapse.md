@@ -137,3 +137,12 @@ Their simulator lagged by under 0.2 s in each of their rows, so both are the pro
 
 With that fix, at 51e6fcc9, a run beside builds and tests at a load average of 160 to 190 **collapsed, with 1,614 violations of P4**. The servers got about 10 cores, and the simulator's lag had a p99 of 2 s.
 The event of 3.4M took 39 s and its cancel 40 s. The last event and its cancel did not reach 95%. We read no device's record. In the capacity model, the same sequence differs little with and without the fix.
+
+At dd5502a8, on an otherwise nearly idle machine, one run had **no violation**. The earlier runs had other loads, so this does not show what the fix gains.
+
+| Step | Dispatch p95; p99, s | Cancel p95; p99, s |
+|---|---|---|
+| 1.2M devices, no fault | 2.5; 2.8 | 2.0; 2.3 |
+| 3.4M, no fault | 5.6; 6.9 | 5.4; 6.1 |
+| 1.2M, a zone is lost at the dispatch | 4.1; 32 | 2.1; 2.4 |
+| 1.2M, every node loses power; the cancel from its request, 22 s before the power returns | 3.1; 3.4 | 48; 69 |
