@@ -146,3 +146,5 @@ At dd5502a8, on an otherwise nearly idle machine, one run had **no violation**. 
 | 3.4M, no fault | 5.6; 6.9 | 5.4; 6.1 |
 | 1.2M, a zone is lost at the dispatch | 4.1; 32 | 2.1; 2.4 |
 | 1.2M, every node loses power; the cancel from its request, 22 s before the power returns | 3.1; 3.4 | 48; 69 |
+
+`reconnect-storm` at 5M had no violation at that commit either, in one run: its worst region's p95 was 5.2 s for the dispatch and 3.5 s for the cancel. The other scenarios were not repeated.

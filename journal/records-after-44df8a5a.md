@@ -55,7 +55,7 @@ The authors, and not an independent tester, ran `run_load.py --seed 4301 --durat
 |---|---|---|---|---|---|---|---|---|---|
 | 36,974 | 22,041 | 611 | 19,863 | 12,376 | 901 | 9,324 | 3,557 | 1,440 | 6,163 |
 
-Of the [independent scripts](independent-scripts.md), only the 23 on meter files (at 47b575e0) and the 20 on vendors ran again. All passed, except one that needs 17 minutes and was stopped after 10.
+Of the [independent scripts](independent-scripts.md), only the 23 on meter files (at 47b575e0) and the 20 on vendors ran again. All passed; one needed a second run, since we had allowed 10 minutes for its 17.
 
 ## New simulation seeds
 
