@@ -11,7 +11,13 @@
   <modules>
     <module>protocol</module>
     <module>agent</module>
-    <module>core</module>
+    <module>registry</module>
+    <module>cell-state</module>
+    <module>center-state</module>
+    <module>settlement</module>
+    <module>dispatch</module>
+    <module>state-tests</module>
+    <module>files</module>
     <module>replication</module>
     <module>migration</module>
     <module>archive</module>
@@ -20,7 +26,7 @@
     <module>server-common</module>
     <module>gateway</module>
     <module>connector</module>
-    <module>region</module>
+    <module>cell</module>
     <module>center</module>
     <module>simulator</module>
     <module>cli</module>

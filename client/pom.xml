@@ -8,29 +8,18 @@
     <version>${revision}</version>
   </parent>
   <artifactId>gridshed-client</artifactId>
-  <description>The operator client, with the records, files and configuration that it reads and writes</description>
+  <description>The operator client, with the records and configuration that it reads and writes</description>
 
   <dependencies>
     <dependency>
       <groupId>io.gridshed</groupId>
-      <artifactId>gridshed-core</artifactId>
+      <artifactId>gridshed-dispatch</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.datatype</groupId>
-      <artifactId>jackson-datatype-jsr310</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-csv</artifactId>
+      <groupId>io.gridshed</groupId>
+      <artifactId>gridshed-files</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

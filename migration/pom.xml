@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.gridshed</groupId>
-      <artifactId>gridshed-core</artifactId>
+      <artifactId>gridshed-dispatch</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.gridshed</groupId>
-      <artifactId>gridshed-region</artifactId>
+      <artifactId>gridshed-cell</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -2,35 +2,34 @@ package io.gridshed.center;
 
 import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.center.devices.CustomerService;
+import io.gridshed.center.events.ApprovalService;
+import io.gridshed.center.events.TelemetrySampler;
 import io.gridshed.center.feed.FeedService;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.markets.MarketService;
+import io.gridshed.center.meters.MeterService;
 import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.payments.PaymentRoutes;
 import io.gridshed.center.payments.PaymentService;
 import io.gridshed.center.payments.PaymentWorker;
 import io.gridshed.center.payments.PublishedResults;
 import io.gridshed.center.readings.CenterReadings;
+import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
 import io.gridshed.center.routes.TelemetryRoutes;
-import io.gridshed.center.service.ApprovalService;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.ConnectorService;
-import io.gridshed.center.service.CustomerService;
-import io.gridshed.center.service.MeterService;
-import io.gridshed.center.service.RegionService;
-import io.gridshed.center.service.TelemetrySampler;
-import io.gridshed.center.service.TopologyService;
 import io.gridshed.center.signon.SignOnService;
+import io.gridshed.center.topology.ConnectorService;
+import io.gridshed.center.topology.RegionService;
+import io.gridshed.center.topology.TopologyService;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.operator.ClusterHealth;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.region.proto.TopologyRecord;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.proto.cell.TopologyRecord;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
 import io.gridshed.server.archive.ArchivedLog;
@@ -80,7 +79,7 @@ public final class CenterNode {
                 new ArchivedLog.Rules(_ -> stateMachine.readState(CenterState::wasLastEntryGated), null),
                 recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
-        var links = new RegionLinks(context, settings.quoteTimeout());
+        var links = new CellLinks(context, settings.quoteTimeout());
         links.forEachLink(link -> {
             // Only the leader delivers, and it may be unable to call even its relays.
             log.addLeaderHealthCheck(
@@ -155,7 +154,7 @@ public final class CenterNode {
 
     private static void registerMetrics(NodeContext context, RegionService regions) {
         Map<String, ToDoubleFunction<ClusterHealth.Region>> gauges = Map.of(
-                "gridshed.center.region.ready", health -> health.state() == ClusterHealth.RegionState.READY ? 1 : 0,
+                "gridshed.center.region.ready", health -> health.state() == ClusterHealth.CellState.READY ? 1 : 0,
                 "gridshed.center.region.pending.changes", ClusterHealth.Region::pendingChangeCount,
                 "gridshed.center.region.pending.events",
                         health -> health.pendingEventIds().size());

@@ -1,13 +1,13 @@
 package io.gridshed.center;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.results.VersionLog;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.results.proto.EventVersionEntry;
-import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.results.EventVersionEntry;
+import io.gridshed.proto.results.ResultEntryOutcome;
 import io.gridshed.replication.ArchiveScope;
 import java.util.List;
 import java.util.Optional;

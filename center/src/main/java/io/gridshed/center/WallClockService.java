@@ -1,9 +1,9 @@
 package io.gridshed.center;
 
-import io.gridshed.core.time.TimeSource;
-import io.gridshed.server.region.proto.ClockReading;
-import io.gridshed.server.region.proto.ReadClockRequest;
-import io.gridshed.server.region.proto.RegionClockServiceGrpc;
+import io.gridshed.registry.time.TimeSource;
+import io.gridshed.server.cell.proto.ClockReading;
+import io.gridshed.server.cell.proto.ReadClockRequest;
+import io.gridshed.server.cell.proto.RegionClockServiceGrpc;
 import io.grpc.stub.StreamObserver;
 
 /** Lets a starting cell compare its time with this host's wall clock. */

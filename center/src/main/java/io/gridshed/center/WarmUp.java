@@ -1,18 +1,17 @@
 package io.gridshed.center;
 
+import io.gridshed.center.events.EventService;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.EventService;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.center.reconciliation.CellLinks;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
@@ -33,7 +32,7 @@ final class WarmUp {
     private WarmUp() {}
 
     /** Waits until a region has an epoch, which a quote needs. */
-    static void warmUpEventPath(NodeContext context, RegionLinks links) {
+    static void warmUpEventPath(NodeContext context, CellLinks links) {
         try {
             while (links.listLinks().stream()
                     .flatMap(link -> link.getLastContact().stream())
@@ -46,7 +45,7 @@ final class WarmUp {
         }
     }
 
-    private static EventService createPrivateService(NodeContext context, RegionLinks links) {
+    private static EventService createPrivateService(NodeContext context, CellLinks links) {
         var stateMachine = new CenterStateMachine(new ResultVersionChains());
         var replica = CenterReplica.createReplica(
                 stateMachine,
@@ -58,7 +57,7 @@ final class WarmUp {
                 .events();
     }
 
-    static void runRequests(NodeContext context, RegionLinks links) throws IOException {
+    static void runRequests(NodeContext context, CellLinks links) throws IOException {
         EventService events = createPrivateService(context, links);
         Instant end = Instant.parse("2098-01-01T01:00:00Z");
         var creation = new EventRequest(

@@ -2,17 +2,17 @@ package io.gridshed.center;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.LocalAction;
-import io.gridshed.core.region.proto.LocalAuditRecord;
-import io.gridshed.core.region.proto.LocalCancel;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.server.region.proto.DeliverEventResponse;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.LocalAction;
+import io.gridshed.proto.cell.LocalAuditRecord;
+import io.gridshed.proto.cell.LocalCancel;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.SetEpoch;
+import io.gridshed.server.cell.proto.DeliverEventResponse;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 /** A region's real state machine without devices, which takes the center's events and its own operator's cancels. */
 public final class EventCell {
     private final LongSupplier clock;
-    private RegionStateMachine state = new RegionStateMachine();
+    private CellStateMachine state = new CellStateMachine();
 
     public EventCell(LongSupplier clock) {
         this.clock = clock;
@@ -57,8 +57,8 @@ public final class EventCell {
     public synchronized List<EventSpec> listRunningEvents() {
         advanceTime();
         return state.getEvents().stream()
-                .filter(RegionEvent::isRunning)
-                .map(RegionEvent::getSpec)
+                .filter(CellEvent::isRunning)
+                .map(CellEvent::getSpec)
                 .toList();
     }
 
@@ -66,12 +66,12 @@ public final class EventCell {
     public synchronized List<String> listStartedEventIds() {
         return state.getEvents().stream()
                 .filter(event -> !event.revisions().getFirst().spec().getIsCancelled())
-                .map(RegionEvent::getEventId)
+                .map(CellEvent::getEventId)
                 .toList();
     }
 
     public synchronized void restartFromSnapshot() {
-        var restarted = new RegionStateMachine();
+        var restarted = new CellStateMachine();
         restarted.restoreSnapshot(state.captureSnapshot().iterator());
         state = restarted;
     }
@@ -79,7 +79,7 @@ public final class EventCell {
     synchronized DeliverEventResponse.Builder deliverEvent(EventSpec spec) {
         advanceTime();
         applyEntry(entry -> entry.setEventSpec(spec.toBuilder().clearFence()));
-        RegionEvent event = state.findEvent(spec.getEventId()).orElseThrow();
+        CellEvent event = state.findEvent(spec.getEventId()).orElseThrow();
         return DeliverEventResponse.newBuilder()
                 .setAppliedRevision(event.getEffectiveRevision())
                 .setIsCancelledLocally(event.isCancelledLocally())
@@ -102,7 +102,7 @@ public final class EventCell {
     }
 
     private void applyEntry(Consumer<ControlEntry.Builder> setContent) {
-        ControlEntry.Builder entry = RegionStateMachine.createEntry(clock.getAsLong());
+        ControlEntry.Builder entry = CellStateMachine.createEntry(clock.getAsLong());
         setContent.accept(entry);
         assertThat(state.applyEntry(state.getAppliedIndex() + 1, entry.build()).getRejection())
                 .isEqualTo(Rejection.REJECTION_NONE);

@@ -5,12 +5,11 @@ import static io.gridshed.center.RegistryCluster.importDevices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,7 +5,6 @@ import static io.gridshed.center.RegistryCluster.createCaller;
 import static io.gridshed.center.RegistryCluster.importDevices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.center.service.CenterServices;
 import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.Outcome;

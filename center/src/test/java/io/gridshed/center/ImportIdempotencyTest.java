@@ -6,11 +6,10 @@ import static io.gridshed.center.RegistryCluster.importDevices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.files.csv.ColumnMapping;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.DeviceBatch;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.DeviceBatch;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.credential.Secret;
 import java.io.IOException;

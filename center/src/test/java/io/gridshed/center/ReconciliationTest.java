@@ -7,18 +7,19 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.cellstate.CellInputs;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.cellstate.ReturnLimitShares;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.RequestRunner;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.center.requests.RequestRunner;
+import io.gridshed.centerstate.CenterRecovery;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.csv.ColumnMapping;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.AmendRequest;
@@ -37,20 +38,18 @@ import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TokenRequest;
-import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.dispatch.proto.DispatchAlarm;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.plan.proto.ReturnForecast;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.RegionInputs;
-import io.gridshed.core.region.ReturnLimitShares;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.files.csv.ColumnMapping;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.dispatch.DispatchAlarm;
+import io.gridshed.proto.dispatch.RoundMeasurement;
+import io.gridshed.proto.plan.ReturnForecast;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
@@ -91,8 +90,8 @@ class ReconciliationTest {
     private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
 
-    private final ScriptedRegion north = new ScriptedRegion();
-    private final ScriptedRegion south = new ScriptedRegion();
+    private final ScriptedCell north = new ScriptedCell();
+    private final ScriptedCell south = new ScriptedCell();
     private final Closer closer = Closer.create();
     private NodeContext context;
     private InMemoryLog log;
@@ -118,7 +117,7 @@ class ReconciliationTest {
         startLeader(stateMachine, new InMemoryLog(stateMachine));
         waitUntil()
                 .until(() -> services.regions().getHealth().regions().stream()
-                        .allMatch(region -> region.state() == ClusterHealth.RegionState.READY));
+                        .allMatch(region -> region.state() == ClusterHealth.CellState.READY));
     }
 
     @AfterEach
@@ -152,7 +151,7 @@ class ReconciliationTest {
         createEvent();
         reconciler.close();
         south.deliveryDuration = SHORT_TIMEOUT.multipliedBy(3);
-        startReconciler(new RegionLinks(context, SHORT_TIMEOUT));
+        startReconciler(new CellLinks(context, SHORT_TIMEOUT));
 
         assertThat(services.events()
                         .cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT)
@@ -167,7 +166,7 @@ class ReconciliationTest {
         closer.register(() -> deliveries.complete(null));
         north.deliveriesReady = deliveries;
         south.deliveriesReady = deliveries;
-        var links = new RegionLinks(context, LONG_TIMEOUT);
+        var links = new CellLinks(context, LONG_TIMEOUT);
 
         assertThat(CenterServices.createServices(context, createSettings(SHORT_TIMEOUT), leaderReplica, links)
                         .events()
@@ -204,7 +203,7 @@ class ReconciliationTest {
         north.changeResult =
                 ControlResult.newBuilder().setLastLocalActionSequence(1).build();
         north.deliveryDuration = SHORT_TIMEOUT.multipliedBy(3);
-        startReconciler(new RegionLinks(context, SHORT_TIMEOUT));
+        startReconciler(new CellLinks(context, SHORT_TIMEOUT));
 
         assertThat(exemptDevice(services, "d1")).isEqualTo(Outcome.ACKNOWLEDGED);
     }
@@ -273,7 +272,7 @@ class ReconciliationTest {
     void leavesACutOffRegionOutOfAnEmergencyDespiteItsStandingQuote() {
         south.isReachable = false;
         CenterServices center = CenterServices.createServices(
-                context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
+                context, createSettings(LONG_TIMEOUT), leaderReplica, new CellLinks(context, Duration.ofSeconds(2)));
 
         assertThat(createEmergency(center, Scope.ALL).refusedRegions()).containsExactly("south");
     }
@@ -287,7 +286,7 @@ class ReconciliationTest {
                         .getBytes(UTF_8));
         south.isReachable = false;
         CenterServices center = CenterServices.createServices(
-                context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
+                context, createSettings(LONG_TIMEOUT), leaderReplica, new CellLinks(context, Duration.ofSeconds(2)));
         List<String> labels = List.of("N", "S");
 
         var scope = new Scope(null, isFeeder ? null : labels, isFeeder ? labels : null, null);
@@ -407,7 +406,7 @@ class ReconciliationTest {
             Uninterruptibles.awaitUninterruptibly(concurrentCalls);
         };
         south.capacityWatts = 250_000;
-        startReconciler(new RegionLinks(context, LONG_TIMEOUT));
+        startReconciler(new CellLinks(context, LONG_TIMEOUT));
 
         waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.getTargetWatts() == 237_500));
     }
@@ -436,7 +435,7 @@ class ReconciliationTest {
         createEvent();
         long confirmedIndex = south.appliedIndex.getAndSet(0);
 
-        waitForState("south", ClusterHealth.RegionState.CELL_ROLLED_BACK);
+        waitForState("south", ClusterHealth.CellState.CELL_ROLLED_BACK);
         south.appliedIndex.set(confirmedIndex);
 
         assertThat(services.events()
@@ -445,7 +444,7 @@ class ReconciliationTest {
                 .isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(services.regions().getHealth().regions())
                 .extracting(ClusterHealth.Region::state)
-                .containsExactly(ClusterHealth.RegionState.READY, ClusterHealth.RegionState.CELL_ROLLED_BACK);
+                .containsExactly(ClusterHealth.CellState.READY, ClusterHealth.CellState.CELL_ROLLED_BACK);
     }
 
     @Test
@@ -458,8 +457,8 @@ class ReconciliationTest {
 
         startLeader(oldState, oldLog);
 
-        waitForState("north", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
-        waitForState("south", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+        waitForState("north", ClusterHealth.CellState.CENTER_ROLLED_BACK);
+        waitForState("south", ClusterHealth.CellState.CENTER_ROLLED_BACK);
         assertThatThrownBy(() -> services.programs().putProgram(createCaller("new"), "new", limits))
                 .isInstanceOf(ProblemException.class)
                 .hasMessageContaining("The center has lost committed changes");
@@ -485,8 +484,8 @@ class ReconciliationTest {
         long earlySequence = oldState.readState(state -> state.getOutbox().getLastSequence());
         north.isStatusFailing = false;
         south.isStatusFailing = false;
-        waitForState("north", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
-        waitForState("south", ClusterHealth.RegionState.CENTER_ROLLED_BACK);
+        waitForState("north", ClusterHealth.CellState.CENTER_ROLLED_BACK);
+        waitForState("south", ClusterHealth.CellState.CENTER_ROLLED_BACK);
 
         // The revocation is committed, so no cell is ahead any more, and only the recorded rollback holds the outbox.
         assertThatThrownBy(() -> services.tokens().revokeToken(createCaller("revoke"), "other", tokenId))
@@ -720,7 +719,7 @@ class ReconciliationTest {
                 services, new SequenceInputStream(new ByteArrayInputStream(ratings), endOfUpload));
 
         assertThat(north.appliedChanges)
-                .flatMap(RegionInputs::listEnrolledDevices)
+                .flatMap(CellInputs::listEnrolledDevices)
                 .filteredOn(device -> device.getDeviceId().equals("d0"))
                 .last()
                 .extracting(DeviceRecord::getRatedWatts, DeviceRecord::getHomeId, DeviceRecord::getComfortMinimumTenths)
@@ -796,7 +795,7 @@ class ReconciliationTest {
 
     @Test
     void deliversNothingOfTheWarmUpEvent() throws IOException {
-        WarmUp.runRequests(context, new RegionLinks(context, LONG_TIMEOUT));
+        WarmUp.runRequests(context, new CellLinks(context, LONG_TIMEOUT));
         createEvent();
 
         assertThat(north.events).containsOnlyKeys("E1");
@@ -854,11 +853,11 @@ class ReconciliationTest {
         assertThat(getSharedFraction(north) + getSharedFraction(south)).isLessThanOrEqualTo(1);
     }
 
-    private static double getSharedFraction(ScriptedRegion region) {
+    private static double getSharedFraction(ScriptedCell region) {
         return ReturnLimitShares.getFeederFraction(region.events.get("E1").getFeederFractions(), "shared");
     }
 
-    private static void awaitFeederFraction(ScriptedRegion region, double fraction) {
+    private static void awaitFeederFraction(ScriptedCell region, double fraction) {
         waitUntil()
                 .until(() -> region.events
                         .get("E1")
@@ -871,12 +870,12 @@ class ReconciliationTest {
         log = newLog;
         var replica = CenterReplica.createReplica(
                 stateMachine, log, context.timeSource(), context.config().getRegionNames());
-        var links = new RegionLinks(context, LONG_TIMEOUT);
+        var links = new CellLinks(context, LONG_TIMEOUT);
         leaderReplica = replica;
         startReconciler(links);
         services = CenterServices.createServices(context, createSettings(LONG_TIMEOUT), replica, links);
         shortTimeoutServices = CenterServices.createServices(
-                context, createSettings(SHORT_TIMEOUT), replica, new RegionLinks(context, SHORT_TIMEOUT));
+                context, createSettings(SHORT_TIMEOUT), replica, new CellLinks(context, SHORT_TIMEOUT));
     }
 
     private static ImportReport importTwelveBatches(CenterServices center) throws IOException {
@@ -896,7 +895,7 @@ class ReconciliationTest {
         return RegistryCluster.importDevices(center, new ByteArrayInputStream(file));
     }
 
-    private void startReconciler(RegionLinks links) {
+    private void startReconciler(CellLinks links) {
         reconciler = Reconciler.startReconciler(
                 context,
                 new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),
@@ -933,7 +932,7 @@ class ReconciliationTest {
                 .containsExactly("north", "south");
     }
 
-    private void waitForState(String region, ClusterHealth.RegionState state) {
+    private void waitForState(String region, ClusterHealth.CellState state) {
         waitUntil().until(() -> services.regions().getRegionHealth(region).state() == state);
     }
 

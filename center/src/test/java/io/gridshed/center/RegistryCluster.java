@@ -5,20 +5,19 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import io.gridshed.center.imports.FileUpload;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.FileUpload;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.csv.ColumnMapping;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.ImportReport;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.files.csv.ColumnMapping;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cluster.ClusterInitializer;
@@ -50,8 +49,8 @@ final class RegistryCluster implements Closeable {
 
     private static final List<String> REGIONS = List.of("north", "south");
 
-    final StateMachineRegion north = new StateMachineRegion();
-    final StateMachineRegion south = new StateMachineRegion();
+    final StateMachineCell north = new StateMachineCell();
+    final StateMachineCell south = new StateMachineCell();
     final List<BooleanSupplier> leaderHealthChecks = new CopyOnWriteArrayList<>();
     final CenterReplica replica;
     final CenterServices services;
@@ -84,7 +83,7 @@ final class RegistryCluster implements Closeable {
                 context,
                 new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),
                 replica,
-                new RegionLinks(context, Duration.ofSeconds(10)),
+                new CellLinks(context, Duration.ofSeconds(10)),
                 LONG_TIMEOUT)::close);
         services = createServices(replica, LONG_TIMEOUT);
         shortTimeoutServices = createServices(replica, Duration.ofMillis(100));
@@ -109,7 +108,7 @@ final class RegistryCluster implements Closeable {
                 new CenterSettings(
                         timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000),
                 node,
-                new RegionLinks(context, timeout));
+                new CellLinks(context, timeout));
     }
 
     static ImportReport importDevices(CenterServices center, String file) throws IOException {

@@ -3,11 +3,11 @@ package io.gridshed.center;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.Topology;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;

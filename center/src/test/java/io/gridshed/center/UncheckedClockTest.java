@@ -3,17 +3,17 @@ package io.gridshed.center;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import io.gridshed.center.events.EventQuoter;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.EventQuoter;
+import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.proto.center.OperatorRequest;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
@@ -47,10 +47,10 @@ class UncheckedClockTest {
                 new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
         ClusterInitializer.initializeCluster(directory, config);
         closer.register(RpcServer.startServer(
-                config.getNode("north-1"), directory.getSecrets(), List.of(new ScriptedRegion()))::close);
+                config.getNode("north-1"), directory.getSecrets(), List.of(new ScriptedCell()))::close);
         NodeContext context = NodeContext.openContext(directory, "center-1");
         closer.register(context::close);
-        var links = new RegionLinks(context, TIMEOUT);
+        var links = new CellLinks(context, TIMEOUT);
         long trueMillis = 1_800_000_000_000L;
         TimeSource clock = new TimeSource() {
             @Override

@@ -42,7 +42,7 @@ import io.gridshed.cli.simulate.SimulateCapacityCommand;
 import io.gridshed.cli.simulate.SimulateCommand;
 import io.gridshed.cli.token.LoginCommand;
 import io.gridshed.cli.token.TokenCommand;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

@@ -2,10 +2,10 @@ package io.gridshed.cli;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
+import io.gridshed.cell.CellNode;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.region.RegionNode;
 import io.gridshed.server.node.FatalErrors;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.simulator.runner.Polling;
@@ -71,7 +71,7 @@ public final class TrainingRun {
             Closer closer = Closer.create();
             NodeContext context = NodeContext.openContext(directory, nodeId);
             closer.register(context::close);
-            closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
+            closer.register(context.node().isCenter() ? CenterNode.startNode(context) : CellNode.startNode(context));
             nodes.add(closer);
         }
         runUntilSuccess("cluster status");

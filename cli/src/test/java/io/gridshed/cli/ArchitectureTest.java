@@ -5,15 +5,16 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.gridshed.core.format.StateVersion;
-import io.gridshed.core.format.StoredFormat;
 import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.registry.format.StateVersion;
+import io.gridshed.registry.format.StoredFormat;
 import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
 import java.net.DatagramSocket;
@@ -31,7 +32,13 @@ class ArchitectureTest {
     private static final List<String> MODULES = List.of(
             "protocol",
             "agent",
-            "core",
+            "proto",
+            "registry",
+            "cellstate",
+            "centerstate",
+            "settlement",
+            "dispatch",
+            "files",
             "replication",
             "archive",
             "migration",
@@ -39,13 +46,15 @@ class ArchitectureTest {
             "server",
             "gateway",
             "connector",
-            "region",
+            "cell",
             "center",
             "simulator",
             "cli");
 
+    private static final String[] LOGIC_PACKAGES =
+            toPackages("proto", "registry", "cellstate", "centerstate", "settlement", "dispatch");
     private static final String[] SERVER_PACKAGES =
-            toPackages("core", "replication", "client", "server", "gateway", "region", "center");
+            toPackages("files", "replication", "client", "server", "gateway", "cell", "center");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.gridshed");
@@ -65,13 +74,13 @@ class ArchitectureTest {
     }
 
     @Test
-    void centerDoesNotDependOnRegion() {
+    void centerDoesNotDependOnCell() {
         noClasses()
                 .that()
                 .resideInAnyPackage(toPackages("center"))
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage(toPackages("gateway", "region"))
+                .resideInAnyPackage(toPackages("gateway", "cell"))
                 .check(CLASSES);
     }
 
@@ -114,12 +123,12 @@ class ArchitectureTest {
     @Test
     void liveStateMachinesReadAFormatVersionOnlyToCheckIt() {
         List<JavaCodeUnit> readers = CLASSES.stream()
-                .filter(type -> !type.getPackageName().endsWith(".proto")
+                .filter(type -> !type.getPackageName().contains(".proto.")
+                        && !type.getPackageName().endsWith(".proto")
                         && !type.getPackageName().startsWith("io.gridshed.migration"))
                 .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
-                .filter(access -> access.getTarget()
-                        .getFullName()
-                        .matches("io.gridshed.core.(center|region).proto.*getFormatVersion.*"))
+                .filter(access ->
+                        access.getTarget().getFullName().matches("io.gridshed.proto.(center|cell).*getFormatVersion.*"))
                 .map(JavaAccess::getOrigin)
                 .toList();
 
@@ -129,7 +138,7 @@ class ArchitectureTest {
                 .allMatch(reader -> reader.getMethodCallsFromSelf().stream()
                         .anyMatch(call -> (call.getTargetOwner().isEquivalentTo(StoredFormat.class)
                                         || call.getTargetOwner().isEquivalentTo(StateVersion.class)
-                                        || call.getTargetOwner().getSimpleName().equals("RegionData"))
+                                        || call.getTargetOwner().getSimpleName().equals("CellData"))
                                 && call.getName().matches("checkVersion|restoreVersion|advanceVersion")));
     }
 
@@ -138,13 +147,7 @@ class ArchitectureTest {
     void onlyTheStateMachinesDependOnTheirVersion() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("io.gridshed.core..")
-                .or()
-                .resideInAnyPackage(
-                        "io.gridshed.core.dispatch..",
-                        "io.gridshed.core.plan..",
-                        "io.gridshed.core.results..",
-                        "io.gridshed.core.verification..")
+                .resideOutsideOfPackages(toPackages("registry", "cellstate", "centerstate"))
                 .should()
                 .dependOnClassesThat()
                 .areAssignableTo(StateVersion.class)
@@ -163,10 +166,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void coreAndAgentUseNoFilesSocketsThreadsOrClocks() {
+    void logicModulesAndAgentUseNoFilesSocketsThreadsOrClocks() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("core", "agent"))
+                .resideInAnyPackage(ObjectArrays.concat(LOGIC_PACKAGES, "io.gridshed.agent.."))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "io.netty..", "io.grpc..")
@@ -183,7 +186,7 @@ class ArchitectureTest {
     void serversReadTheWallClockOnlyThroughSystemTimeSource() {
         noClasses()
                 .that()
-                .resideInAnyPackage(SERVER_PACKAGES)
+                .resideInAnyPackage(ObjectArrays.concat(LOGIC_PACKAGES, SERVER_PACKAGES, String.class))
                 .and()
                 .doNotBelongToAnyOf(SystemTimeSource.class)
                 .should()
@@ -198,7 +201,7 @@ class ArchitectureTest {
     void serversRepeatTasksOnlyThroughTaskRunner() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("client", "server", "gateway", "region", "center"))
+                .resideInAnyPackage(toPackages("files", "client", "server", "gateway", "cell", "center"))
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(ScheduledExecutorService.class, ScheduledThreadPoolExecutor.class)

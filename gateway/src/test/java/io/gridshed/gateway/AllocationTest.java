@@ -3,7 +3,7 @@ package io.gridshed.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.gridshed.core.observation.NodeRanks;
+import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.SimulatedDigestStreams;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.NodeRanks;
+import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.SimulatedDigestStreams;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,14 +2,14 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.NodeRanks;
+import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestOutput;
 import io.gridshed.gateway.digest.DigestPeers;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.registry.device.DeviceRegistry;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.stream.IntStream;

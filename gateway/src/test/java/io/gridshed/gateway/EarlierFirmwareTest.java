@@ -2,8 +2,8 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.gateway.SimulatedCell.Transmission;
+import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.ReleaseToken;
 import java.util.Map;

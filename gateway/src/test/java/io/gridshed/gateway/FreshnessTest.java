@@ -2,7 +2,7 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.protocol.message.SyncReply;

@@ -2,7 +2,7 @@ package io.gridshed.gateway;
 
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestStreams;
 import io.gridshed.gateway.shard.ControlReplica;

@@ -2,27 +2,27 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.device.ExpiryEnforcer;
-import io.gridshed.core.device.FormerGroups;
-import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.OptOutReports;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.AdoptDevices;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EnrollDevices;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.FinishRebuild;
-import io.gridshed.core.region.proto.LocalOptOutEntry;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.ReleaseDevices;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.OptOutReports;
 import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.proto.cell.AdoptDevices;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EnrollDevices;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.FinishRebuild;
+import io.gridshed.proto.cell.LocalOptOutEntry;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.ReleaseDevices;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.cell.SetEpoch;
+import io.gridshed.proto.dispatch.EventDesign;
+import io.gridshed.registry.device.ExpiryEnforcer;
+import io.gridshed.registry.device.FormerGroups;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.time.TimeSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +37,7 @@ final class MemoryControlLog {
     private final TimeSource timeSource;
     private final List<ControlEntry> entries = new ArrayList<>();
     private final List<Replica> replicas = new ArrayList<>();
-    private final RegionStateMachine committedState = new RegionStateMachine();
+    private final CellStateMachine committedState = new CellStateMachine();
     private EventSpec event = EventSpec.getDefaultInstance();
 
     MemoryControlLog(TimeSource timeSource, int deviceCount) {
@@ -58,7 +58,7 @@ final class MemoryControlLog {
         return "device-" + deviceIndex;
     }
 
-    RegionStateMachine getCommittedState() {
+    CellStateMachine getCommittedState() {
         return committedState;
     }
 
@@ -157,7 +157,7 @@ final class MemoryControlLog {
     }
 
     synchronized void appendEntry(Consumer<ControlEntry.Builder> content) {
-        ControlEntry.Builder entry = RegionStateMachine.createEntry(timeSource.getEpochMillis());
+        ControlEntry.Builder entry = CellStateMachine.createEntry(timeSource.getEpochMillis());
         content.accept(entry);
         entries.add(entry.build());
         ControlResult result = committedState.applyEntry(entries.size(), entries.getLast());
@@ -179,7 +179,7 @@ final class MemoryControlLog {
 
         volatile boolean dropsOptOuts;
 
-        private final RegionStateMachine state = new RegionStateMachine();
+        private final CellStateMachine state = new CellStateMachine();
         private final Executor barrierExecutor;
 
         private Replica(Executor barrierExecutor) {
@@ -187,7 +187,7 @@ final class MemoryControlLog {
         }
 
         @Override
-        public RegionStateMachine getState() {
+        public CellStateMachine getState() {
             return state;
         }
 

@@ -1,11 +1,11 @@
 package io.gridshed.gateway;
 
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingSink;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

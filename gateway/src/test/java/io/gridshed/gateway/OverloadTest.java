@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.message.SyncReply;

@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.dispatch.observation.PowerMeasurement;
 import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.proto.cell.AdvanceTimeEntry;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;

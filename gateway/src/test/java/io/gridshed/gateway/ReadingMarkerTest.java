@@ -2,10 +2,10 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.ReadingMarkers;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

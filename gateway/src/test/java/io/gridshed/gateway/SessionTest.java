@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.platform.DurableState;
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.gateway.SimulatedCell.Request;
 import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.shard.GatewayCore;
@@ -23,6 +22,7 @@ import io.gridshed.protocol.session.DeviceEndpoint;
 import io.gridshed.protocol.session.DeviceSession;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.gridshed.gateway;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

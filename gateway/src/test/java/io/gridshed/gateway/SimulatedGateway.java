@@ -1,7 +1,7 @@
 package io.gridshed.gateway;
 
 import io.gridshed.agent.AgentSettings;
-import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.protocol.credential.DeviceCredentials;

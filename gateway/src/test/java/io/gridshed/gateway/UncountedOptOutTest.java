@@ -3,7 +3,7 @@ package io.gridshed.gateway;
 import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.region.OptOutReports;
+import io.gridshed.cellstate.OptOutReports;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.protocol.message.DeviceStatus;
 import io.gridshed.protocol.message.SequenceNumber;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.ReadingSink.Priority;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,18 +1,18 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.proto.OwnershipGroup;
-import io.gridshed.core.region.proto.OwnershipList;
-import io.gridshed.core.region.proto.OwnershipPeriod;
-import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.migration.v4.proto.RegionModelV4;
 import io.gridshed.migration.v4.proto.RegionModelV4.Handover;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4;
 import io.gridshed.migration.v4.region.AssignmentChangeV4;
 import io.gridshed.migration.v4.region.RegionStateMachineV4;
+import io.gridshed.proto.cell.OwnershipGroup;
+import io.gridshed.proto.cell.OwnershipList;
+import io.gridshed.proto.cell.OwnershipPeriod;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.registry.device.OwnershipPeriods;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.ListIterator;

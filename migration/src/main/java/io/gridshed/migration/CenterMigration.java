@@ -1,15 +1,15 @@
 package io.gridshed.migration;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
-import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.migration.v4.center.CenterStateV4;
 import io.gridshed.migration.v4.center.ResultVersionChainsV4;
 import io.gridshed.migration.v4.proto.CenterLogV4;
+import io.gridshed.proto.center.SnapshotRecord;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.gridshed.migration;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.migration.proto.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +13,7 @@ public final class Checkpoints {
 
     /** Returns the checkpoint of the center's log and of a control log, which have one version. */
     public static byte[] createCurrentEntry() {
-        return createEntry(RegionStateMachine.FORMAT.currentVersion());
+        return createEntry(CellStateMachine.FORMAT.currentVersion());
     }
 
     static byte[] createEntry(int formatVersion) {

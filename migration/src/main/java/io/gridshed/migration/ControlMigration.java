@@ -1,14 +1,14 @@
 package io.gridshed.migration;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.migration.v4.proto.ControlLogV4;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4;
 import io.gridshed.migration.v4.region.RegionStateMachineV4;
+import io.gridshed.proto.cell.SnapshotPart;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.migration.v4.center.CenterStateV4;
+import io.gridshed.proto.center.SnapshotRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.migration.v4.device.DeviceFieldV4;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.registry.device.DeviceField;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.migration.proto.SnapshotStart;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.MessageFiles;
@@ -25,7 +25,7 @@ final class MigratingStateMachine implements StateMachine {
 
     private static final Logger LOG = LoggerFactory.getLogger(MigratingStateMachine.class);
     private static final int LAST_FROZEN_VERSION = CONVERTED_VERSION - 1;
-    private static final int CURRENT_VERSION = RegionStateMachine.FORMAT.currentVersion();
+    private static final int CURRENT_VERSION = CellStateMachine.FORMAT.currentVersion();
     private static final byte[] NO_RESULT = {};
     private static final byte[] VERSION_5_CHECKPOINT = Checkpoints.createEntry(CONVERTED_VERSION);
 

@@ -1,14 +1,14 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.center.EventSchedules;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.centerstate.EventSchedules;
+import io.gridshed.centerstate.EventTable;
 import io.gridshed.migration.v4.center.CenterStateV4;
 import io.gridshed.migration.v4.proto.CenterLogV4;
 import io.gridshed.migration.v4.proto.OpenAdrV4;
+import io.gridshed.proto.cell.EventStep;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.center.SnapshotRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

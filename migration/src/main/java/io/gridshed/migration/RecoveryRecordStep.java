@@ -1,8 +1,8 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.migration.v4.center.CenterStateV4;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.center.SnapshotRecord;
 import java.util.List;
 
 /** Removes the undelivered recovery records from the outbox. The archive has replaced them, so their changes are now empty. */

@@ -1,8 +1,8 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.migration.v4.region.RegionStateMachineV4;
 import io.gridshed.migration.v4.region.ReplacedEventIdsV4;
+import io.gridshed.proto.cell.SnapshotPart;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

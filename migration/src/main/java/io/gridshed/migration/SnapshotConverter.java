@@ -1,6 +1,6 @@
 package io.gridshed.migration;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static java.util.stream.Collectors.toCollection;
 
 import com.google.protobuf.DiscardUnknownFieldsParser;

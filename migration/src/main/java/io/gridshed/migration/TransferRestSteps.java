@@ -1,11 +1,11 @@
 package io.gridshed.migration;
 
-import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.migration.v4.center.CenterStateV4;
 import io.gridshed.migration.v4.proto.RegionModelV4;
 import io.gridshed.migration.v4.region.RegionStateMachineV4;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.proto.cell.TransferRecord;
+import io.gridshed.proto.center.SnapshotRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

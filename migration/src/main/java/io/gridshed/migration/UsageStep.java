@@ -1,15 +1,15 @@
 package io.gridshed.migration;
 
 import com.google.common.collect.Iterables;
-import io.gridshed.core.device.DeviceTable;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.proto.ImportedCohort;
-import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.migration.v4.device.DeviceFieldV4;
 import io.gridshed.migration.v4.device.DeviceTableV4;
 import io.gridshed.migration.v4.proto.RegionModelV4.EventDates;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.Ownership;
 import io.gridshed.migration.v4.region.RegionStateMachineV4;
+import io.gridshed.proto.cell.ImportedCohort;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.registry.device.DeviceTable;
+import io.gridshed.registry.format.Bitmaps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

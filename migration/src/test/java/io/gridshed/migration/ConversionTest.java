@@ -2,9 +2,9 @@ package io.gridshed.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.migration.v4.device.DeviceRegistryV4;
+import io.gridshed.proto.cell.DeviceRecord;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +13,7 @@ class ConversionTest {
     void keepsEveryDeviceRecord() throws IOException {
         ReleasedRegion.forEachRecordedState(region -> {
             DeviceRegistryV4 expected = region.getState().getRegistry();
-            RegionStateMachine live = region.migrateState();
+            CellStateMachine live = region.migrateState();
             assertThat(live.getRegistry().getDeviceCount()).isEqualTo(expected.getDeviceCount());
             for (int index = 0; index < expected.getDeviceCount(); index++) {
                 assertThat(live.getRegistry().getDeviceRecord(index))

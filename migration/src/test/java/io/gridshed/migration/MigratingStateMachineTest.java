@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.format.StoredMessages;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.LocalAction;
-import io.gridshed.core.region.proto.LocalAuditRecord;
-import io.gridshed.core.region.proto.RecordedAction;
-import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.migration.v4.proto.ControlLogV4;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.LocalAction;
+import io.gridshed.proto.cell.LocalAuditRecord;
+import io.gridshed.proto.cell.RecordedAction;
+import io.gridshed.proto.cell.Restriction;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.registry.format.StoredMessages;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MigratingStateMachineTest {
-    private static final int NEW_VERSION = RegionStateMachine.FORMAT.currentVersion();
+    private static final int NEW_VERSION = CellStateMachine.FORMAT.currentVersion();
 
     @TempDir
     Path directory;
@@ -87,7 +87,7 @@ class MigratingStateMachineTest {
 
         replica.migrating.applyEntry(5, Checkpoints.createEntry(checkpointVersion));
         replica.applyAction(6, NEW_VERSION, "new");
-        RegionStateMachine state = replica.installSnapshotOn(new Replica()).state;
+        CellStateMachine state = replica.installSnapshotOn(new Replica()).state;
 
         List<LocalAuditRecord> records = state.getAuditRecords(0, 10);
         if (checkpointVersion == 5) {
@@ -156,7 +156,7 @@ class MigratingStateMachineTest {
     private final class Replica implements StateMachine {
         private static final String FILE_NAME = "region-state.pb";
 
-        private final RegionStateMachine state = new RegionStateMachine();
+        private final CellStateMachine state = new CellStateMachine();
         private final StateMachine migrating = ControlMigration.wrapStateMachine(this, directory, new ReadingGrid(60));
 
         void applyAction(long index, int formatVersion, String requestId) {
@@ -165,7 +165,7 @@ class MigratingStateMachineTest {
                     .setRecordedAction(RecordedAction.newBuilder().setName("note"));
             migrating.applyEntry(
                     index,
-                    RegionStateMachine.createEntry(1)
+                    CellStateMachine.createEntry(1)
                             .setFormatVersion(formatVersion)
                             .setLocalAction(action)
                             .build()

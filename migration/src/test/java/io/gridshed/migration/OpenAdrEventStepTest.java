@@ -2,8 +2,8 @@ package io.gridshed.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.region.EventSteps;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.centerstate.EventTable;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;

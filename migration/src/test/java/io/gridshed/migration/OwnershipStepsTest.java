@@ -5,24 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.OwnershipUnion;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.OutboxItem;
-import io.gridshed.core.center.proto.OutboxItemDelivered;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.OwnershipEnds;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.Fence;
-import io.gridshed.core.region.proto.FinalOwnershipLists;
-import io.gridshed.core.region.proto.OwnershipList;
-import io.gridshed.core.region.proto.OwnershipLists;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.OwnershipEnds;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.OwnershipUnion;
 import io.gridshed.migration.v4.proto.CenterLogV4;
 import io.gridshed.migration.v4.proto.RegionModelV4;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.Fence;
+import io.gridshed.proto.cell.FinalOwnershipLists;
+import io.gridshed.proto.cell.OwnershipList;
+import io.gridshed.proto.cell.OwnershipLists;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.OutboxItem;
+import io.gridshed.proto.center.OutboxItemDelivered;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.format.Bitmaps;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +43,7 @@ class OwnershipStepsTest {
 
     private final ReleasedCenter center = new ReleasedCenter();
     private final Map<String, ReleasedRegion> regions = new TreeMap<>();
-    private final Map<String, RegionStateMachine> liveCells = new TreeMap<>();
+    private final Map<String, CellStateMachine> liveCells = new TreeMap<>();
 
     @BeforeEach
     void enrollDevice() throws IOException {
@@ -276,7 +276,7 @@ class OwnershipStepsTest {
                 RegistryChange change = live.getMessages().createMessage(List.of(item), Fence.getDefaultInstance());
                 ControlResult result = cell.applyEntry(
                         cell.getAppliedIndex() + 1,
-                        RegionStateMachine.createEntry(center.nowMillis)
+                        CellStateMachine.createEntry(center.nowMillis)
                                 .setRegistryChange(change)
                                 .build());
                 assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);

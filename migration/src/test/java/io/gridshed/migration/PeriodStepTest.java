@@ -3,15 +3,15 @@ package io.gridshed.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.gridshed.core.region.EventPeriods;
-import io.gridshed.core.region.PeriodCohort;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.EventPeriods;
+import io.gridshed.cellstate.PeriodCohort;
 import io.gridshed.migration.v4.region.AssignmentChangeV4;
 import io.gridshed.migration.v4.region.CommandTimesV4;
 import io.gridshed.migration.v4.region.RegionEventV4;
+import io.gridshed.proto.cell.Program;
+import io.gridshed.proto.cell.RegistryChange;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,8 +25,8 @@ class PeriodStepTest {
     @Test
     void givesEachCurtailedDeviceAPeriodThatEndsAtItsExpiry() throws IOException {
         ReleasedRegion.forEachRecordedState(region -> {
-            RegionStateMachine live = region.migrateState();
-            for (RegionEvent event : live.getEvents()) {
+            CellStateMachine live = region.migrateState();
+            for (CellEvent event : live.getEvents()) {
                 for (int deviceIndex : event.assignedDevices()) {
                     PeriodCohort cohort = Iterables.getOnlyElement(Iterables.filter(
                             event.periods().current(),
@@ -47,7 +47,7 @@ class PeriodStepTest {
     @Test
     void keepsTheCommandedTimeOfEachEarlierAssignment() throws IOException {
         ReleasedRegion.forEachRecordedState(region -> {
-            RegionStateMachine live = region.migrateState();
+            CellStateMachine live = region.migrateState();
             for (RegionEventV4 event : region.getState().getEvents()) {
                 checkAssignments(
                         event, live.findEvent(event.getEventId()).orElseThrow().periods());
@@ -81,7 +81,7 @@ class PeriodStepTest {
                   records { device { device_id: 'dated' rated_watts: 1000 } %<s
                     event_dates { event_id_hashes: [7, 8] begin_seconds: [1799999000, 1700000000] } } }
                 """.formatted(usage));
-        RegionStateMachine live = region.migrateState();
+        CellStateMachine live = region.migrateState();
         var change = RegistryChange.newBuilder().setCenterSequence(100);
         change.getBatchBuilder()
                 .addChangesBuilder()
@@ -95,7 +95,7 @@ class PeriodStepTest {
                 .addDevices(live.getRegistry().getDeviceRecord(1).toBuilder().setProgram("summer"));
         live.applyEntry(
                 live.getAppliedIndex() + 1,
-                RegionStateMachine.createEntry(region.nowMillis)
+                CellStateMachine.createEntry(region.nowMillis)
                         .setRegistryChange(change)
                         .build());
 

@@ -2,7 +2,7 @@ package io.gridshed.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.center.Outbox;
+import io.gridshed.centerstate.Outbox;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,11 @@
 package io.gridshed.migration;
 
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.migration.v4.center.CenterStateV4;
 import io.gridshed.migration.v4.proto.CenterLogV4.CenterEntry;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

@@ -3,12 +3,12 @@ package io.gridshed.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.migration.v4.proto.ControlLogV4.ControlEntry;
 import io.gridshed.migration.v4.proto.RegionModelV4.ControlResult;
 import io.gridshed.migration.v4.proto.RegionModelV4.Rejection;
 import io.gridshed.migration.v4.region.RegionStateMachineV4;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -60,8 +60,8 @@ final class ReleasedRegion {
     }
 
     /** Runs every step, and loads the result. */
-    RegionStateMachine migrateState() {
-        var live = new RegionStateMachine();
+    CellStateMachine migrateState() {
+        var live = new CellStateMachine();
         live.restoreSnapshot(migration.convertState(/* skipsVersion5= */ true).iterator());
         return live;
     }

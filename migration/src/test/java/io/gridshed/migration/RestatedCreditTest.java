@@ -3,17 +3,17 @@ package io.gridshed.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.results.EventParticipants;
-import io.gridshed.core.results.EventWindow;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ReadingLoader;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.EventWindow;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.results.EventParticipants;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.ReadingLoader;
+import io.gridshed.settlement.verification.VerificationParameters;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -92,8 +92,8 @@ class RestatedCreditTest {
     }
 
     private List<Integer> listCreditedMinutes(String eventId, long appliedIndex) {
-        RegionStateMachine state = region.migrateState();
-        RegionEvent event = state.findEvent(eventId).orElseThrow();
+        CellStateMachine state = region.migrateState();
+        CellEvent event = state.findEvent(eventId).orElseThrow();
         EventWindow window = EventWindow.computeWindow(event, 60);
         int startMinute = (int) ((window.startMillis() - START_MILLIS) / 60_000);
         var parameters = new VerificationParameters(
@@ -118,7 +118,7 @@ class RestatedCreditTest {
             }
             return block;
         };
-        List<RegionEvent> others = state.getEvents().stream()
+        List<CellEvent> others = state.getEvents().stream()
                 .filter(other -> !other.getEventId().equals(eventId))
                 .toList();
         Participant device = new EventParticipants(

@@ -1,23 +1,23 @@
 package io.gridshed.center.feed;
 
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.centerstate.FeedTable;
 import io.gridshed.client.feed.FeedChange;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.FeedTable;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.feed.proto.ChangeRecord;
-import io.gridshed.core.feed.proto.EventNotice;
-import io.gridshed.core.feed.proto.FeedEntry;
-import io.gridshed.core.feed.proto.FeedProgress;
-import io.gridshed.core.payments.proto.RunRecord;
-import io.gridshed.core.payments.proto.RunState;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.results.SignedManifest;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.feed.ChangeRecord;
+import io.gridshed.proto.feed.EventNotice;
+import io.gridshed.proto.feed.FeedEntry;
+import io.gridshed.proto.feed.FeedProgress;
+import io.gridshed.proto.payments.RunRecord;
+import io.gridshed.proto.payments.RunState;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.registry.results.SignedManifest;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.server.results.ResultEncoding;
+import io.gridshed.settlement.results.EventManifest;
 import java.util.List;
 
 /**

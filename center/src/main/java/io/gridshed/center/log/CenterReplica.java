@@ -1,12 +1,12 @@
 package io.gridshed.center.log;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.Decision;
-import io.gridshed.core.center.proto.DecisionCopy;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.Decision;
+import io.gridshed.proto.center.DecisionCopy;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogStatus;

@@ -1,17 +1,17 @@
 package io.gridshed.center.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.gridshed.core.center.CenterInputs;
-import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.store.RecordStore;
+import io.gridshed.centerstate.CenterInputs;
+import io.gridshed.centerstate.CenterRecovery;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.SnapshotRecord;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.registry.store.RecordStore;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.store.RecordStorage;

@@ -1,8 +1,8 @@
 package io.gridshed.center.log;
 
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.CenterState;
 import java.util.Set;
 
 /**

@@ -7,7 +7,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.client.markets.MarketResource;
 import io.gridshed.client.markets.MarketSettlement;
-import io.gridshed.core.results.SummedLoad;
+import io.gridshed.settlement.results.SummedLoad;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;

@@ -1,9 +1,9 @@
 package io.gridshed.center.openadr;
 
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventStep;
-import io.gridshed.core.region.proto.TimePeriod;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.proto.cell.EventStep;
+import io.gridshed.proto.cell.TimePeriod;
 import java.util.List;
 
 /**

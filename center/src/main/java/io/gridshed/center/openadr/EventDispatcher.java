@@ -1,37 +1,37 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.center.events.EventQuoter;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.reconciliation.RegionLink;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.EventQuoter;
-import io.gridshed.center.service.RequestRunner;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.center.reconciliation.CellLink;
+import io.gridshed.center.reconciliation.CellLinks;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.center.requests.RequestRunner;
+import io.gridshed.centerstate.EventSchedules;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.centerstate.OpenAdrTable;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.center.EventSchedules;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.OpenAdrTable;
-import io.gridshed.core.center.proto.AmendEvent;
-import io.gridshed.core.center.proto.EventLink;
-import io.gridshed.core.center.proto.EventLinkOrBuilder;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.GuardLimits;
-import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.Refusal;
-import io.gridshed.core.center.proto.Share;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventStep;
-import io.gridshed.core.region.proto.TimePeriod;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.cell.EventStep;
+import io.gridshed.proto.cell.TimePeriod;
+import io.gridshed.proto.center.AmendEvent;
+import io.gridshed.proto.center.EventLink;
+import io.gridshed.proto.center.EventLinkOrBuilder;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.center.GuardLimits;
+import io.gridshed.proto.center.OpenAdrObject;
+import io.gridshed.proto.center.OperatorRequest;
+import io.gridshed.proto.center.Refusal;
+import io.gridshed.proto.center.Share;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;
 import io.gridshed.server.openadr.OpenAdrJson;
@@ -50,7 +50,7 @@ import java.util.stream.IntStream;
  * still the stored object; otherwise it throws a refusal. Thread-safe.
  */
 record EventDispatcher(
-        OpenAdrSettings settings, CenterReplica replica, ObjectStore store, EventQuoter quoter, RegionLinks links) {
+        OpenAdrSettings settings, CenterReplica replica, ObjectStore store, EventQuoter quoter, CellLinks links) {
     private static final int MAX_NAME_LENGTH = 400;
     private static final int HIGHEST_PRIORITY = 100;
 
@@ -193,7 +193,7 @@ record EventDispatcher(
     }
 
     /** Returns whether the region answers and its cancels are merged, or a shed in {@code leadMillis} cannot wait for that. */
-    private boolean isRegionReady(RegionLink link, long leadMillis) {
+    private boolean isRegionReady(CellLink link, long leadMillis) {
         if (link.isCutOff() || leadMillis <= 0) {
             return leadMillis <= MIN_LEAD_MILLIS;
         }
@@ -435,7 +435,7 @@ record EventDispatcher(
     private boolean isCancelledInEveryRegion(OpenAdrObject object, List<String> unreachableRegions) {
         // These are read first, so the event has every cancel up to them.
         Map<String, Long> mergedSequences = replica.readState(state -> links.listLinks().stream()
-                .map(RegionLink::getRegion)
+                .map(CellLink::getRegion)
                 .collect(toMap(
                         region -> region,
                         region -> state.getCells().getCell(region).getLocalActionSequence())));
@@ -443,7 +443,7 @@ record EventDispatcher(
         if (event == null) {
             return false;
         }
-        List<RegionLink> openLinks = links.listLinks().stream()
+        List<CellLink> openLinks = links.listLinks().stream()
                 .filter(link -> event.containsShares(link.getRegion())
                         && !isCancelledOrOutOfScope(event.getSharesOrThrow(link.getRegion())))
                 .toList();

@@ -1,6 +1,6 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,15 +9,15 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.RequestRunner;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.center.requests.RequestRunner;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.proto.EventLink;
-import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.center.proto.PolledOrigin;
-import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.center.EventLink;
+import io.gridshed.proto.center.OpenAdrObject;
+import io.gridshed.proto.center.PolledOrigin;
+import io.gridshed.proto.center.Refusal;
 import io.gridshed.server.openadr.Messages;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;

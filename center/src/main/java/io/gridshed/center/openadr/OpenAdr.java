@@ -3,16 +3,16 @@ package io.gridshed.center.openadr;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.center.CenterSettings;
+import io.gridshed.center.events.EventQuoter;
+import io.gridshed.center.events.TelemetrySampler;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.EventQuoter;
-import io.gridshed.center.service.TelemetrySampler;
-import io.gridshed.center.service.TokenService;
-import io.gridshed.core.results.ResultVersion;
+import io.gridshed.center.reconciliation.CellLinks;
+import io.gridshed.center.requests.TokenService;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.task.TaskRunner;
+import io.gridshed.settlement.results.ResultVersion;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
@@ -48,7 +48,7 @@ public final class OpenAdr implements AutoCloseable {
             NodeContext context,
             CenterReplica replica,
             EventQuoter quoter,
-            RegionLinks links,
+            CellLinks links,
             Function<String, List<ResultVersion>> getVersions) {
         this.context = context;
         this.replica = replica;
@@ -66,7 +66,7 @@ public final class OpenAdr implements AutoCloseable {
             NodeContext context,
             CenterSettings centerSettings,
             CenterReplica replica,
-            RegionLinks links,
+            CellLinks links,
             TokenService tokens,
             Function<String, List<ResultVersion>> getVersions) {
         var openAdr = new OpenAdr(

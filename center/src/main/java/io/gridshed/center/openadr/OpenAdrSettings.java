@@ -3,9 +3,9 @@ package io.gridshed.center.openadr;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.files.format.Checks;
 import io.gridshed.server.openadr.Messages;
 import java.net.URI;
 import java.time.Duration;

@@ -2,12 +2,12 @@ package io.gridshed.center.openadr;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.service.Caller;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.centerstate.OpenAdrTable;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.OpenAdrTable;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.proto.center.OpenAdrObject;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.gridshed.center.openadr;
 
 import com.google.common.collect.ImmutableMap;
-import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.proto.center.OpenAdrObject;
+import io.gridshed.registry.time.TimeSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

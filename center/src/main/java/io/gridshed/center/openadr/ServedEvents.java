@@ -1,19 +1,19 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.service.Caller;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.centerstate.OpenAdrTable;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.OpenAdrTable;
-import io.gridshed.core.center.proto.EventLink;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.center.EventLink;
+import io.gridshed.proto.center.OpenAdrObject;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;
 import io.gridshed.server.openadr.OpenAdrJson;

@@ -1,11 +1,11 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.center.service.Caller;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.proto.center.OpenAdrObject;
 import io.gridshed.server.openadr.Messages.Report;
 import io.gridshed.server.openadr.OpenAdrJson;
 import java.util.Comparator;

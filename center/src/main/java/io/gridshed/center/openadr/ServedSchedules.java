@@ -1,9 +1,9 @@
 package io.gridshed.center.openadr;
 
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.center.OpenAdrObject;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

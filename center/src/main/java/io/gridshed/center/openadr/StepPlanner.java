@@ -1,18 +1,18 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
+import io.gridshed.cellstate.EventSteps;
 import io.gridshed.center.openadr.OpenAdrSettings.ProgramSettings;
 import io.gridshed.center.openadr.OpenAdrSettings.ShedSign;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.core.center.EventSchedules;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.centerstate.EventSchedules;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.cell.EventStep;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Interval;
 import io.gridshed.server.openadr.Messages.IntervalPeriod;

@@ -1,13 +1,13 @@
 package io.gridshed.center.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.format.EnumNames;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.format.EnumNames;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

@@ -3,13 +3,13 @@ package io.gridshed.center.openadr;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import io.gridshed.center.service.TelemetrySampler;
+import io.gridshed.center.events.TelemetrySampler;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.centerstate.OpenAdrTable;
 import io.gridshed.client.operator.TelemetrySample;
 import io.gridshed.client.operator.TelemetrySample.Figure;
 import io.gridshed.client.operator.TelemetrySample.Figures;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.OpenAdrTable;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.proto.center.OpenAdrObject;
 import io.gridshed.server.openadr.Messages;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Interval;

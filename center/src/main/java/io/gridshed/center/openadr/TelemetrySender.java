@@ -1,7 +1,7 @@
 package io.gridshed.center.openadr;
 
 import io.gridshed.client.operator.TelemetrySample;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.proto.center.OpenAdrObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

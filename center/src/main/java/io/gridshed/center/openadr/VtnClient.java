@@ -9,7 +9,7 @@ import com.google.common.collect.Multimap;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
 import io.gridshed.client.http.HttpClients;
 import io.gridshed.client.http.MediaTypes;
-import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.proto.center.OpenAdrObject;
 import io.gridshed.server.openadr.Forms;
 import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.IOException;

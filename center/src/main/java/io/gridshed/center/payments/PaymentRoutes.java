@@ -1,17 +1,17 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.center.service.Caller;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.MediaTypes;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.payments.HomeEarnings;
 import io.gridshed.client.payments.PaymentItem;
 import io.gridshed.client.payments.PaymentRun;
 import io.gridshed.client.payments.PaymentRunRequest;
 import io.gridshed.client.payments.ProgramRate;
-import io.gridshed.core.payments.proto.LostRuns;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.payments.LostRuns;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import java.time.Instant;

@@ -1,12 +1,12 @@
 package io.gridshed.center.payments;
 
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.PaymentLedger;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.payments.proto.RunRecord;
-import io.gridshed.core.payments.proto.RunState;
-import io.gridshed.core.payments.proto.RunStep;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.PaymentLedger;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.payments.RunRecord;
+import io.gridshed.proto.payments.RunState;
+import io.gridshed.proto.payments.RunStep;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;

@@ -1,12 +1,12 @@
 package io.gridshed.center.payments;
 
 import io.gridshed.center.results.CenterResults;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.ResultRow;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.CellResultsClient;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
 
 /** Reads the center's result versions, and their rows from the regions. */
@@ -18,7 +18,7 @@ public record PublishedResults(NodeContext context, CenterResults results) imple
 
     @Override
     public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
-        return RegionResultsClient.connectToRegion(context, version.manifest().region())
+        return CellResultsClient.connectToRegion(context, version.manifest().region())
                 .readRows(version, pageIndex);
     }
 }

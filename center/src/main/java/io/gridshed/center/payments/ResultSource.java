@@ -1,9 +1,9 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.ResultRow;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
 
 /** The published results that payments follow from. Calls block. */

@@ -1,12 +1,12 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.centerstate.PaymentLedger;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.PaymentLedger;
-import io.gridshed.core.payments.Entitlements;
-import io.gridshed.core.payments.proto.LedgerItem;
-import io.gridshed.core.payments.proto.LedgerLine;
-import io.gridshed.core.payments.proto.RunState;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.proto.payments.LedgerItem;
+import io.gridshed.proto.payments.LedgerLine;
+import io.gridshed.proto.payments.RunState;
+import io.gridshed.settlement.payments.Entitlements;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

@@ -1,26 +1,26 @@
 package io.gridshed.center.payments;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.payments.BookedEntitlements;
-import io.gridshed.core.payments.Entitlements;
-import io.gridshed.core.payments.proto.LedgerItem;
-import io.gridshed.core.payments.proto.LedgerLine;
-import io.gridshed.core.payments.proto.LedgerPage;
-import io.gridshed.core.payments.proto.LineList;
-import io.gridshed.core.payments.proto.LineTotals;
-import io.gridshed.core.payments.proto.Omissions;
-import io.gridshed.core.payments.proto.PageList;
-import io.gridshed.core.payments.proto.RunRecord;
-import io.gridshed.core.payments.proto.RunState;
-import io.gridshed.core.payments.proto.RunStep;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.payments.LedgerItem;
+import io.gridshed.proto.payments.LedgerLine;
+import io.gridshed.proto.payments.LedgerPage;
+import io.gridshed.proto.payments.LineList;
+import io.gridshed.proto.payments.LineTotals;
+import io.gridshed.proto.payments.Omissions;
+import io.gridshed.proto.payments.PageList;
+import io.gridshed.proto.payments.RunRecord;
+import io.gridshed.proto.payments.RunState;
+import io.gridshed.proto.payments.RunStep;
+import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.replication.ArchiveScope;
+import io.gridshed.settlement.payments.BookedEntitlements;
+import io.gridshed.settlement.payments.Entitlements;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 

@@ -1,6 +1,6 @@
 package io.gridshed.center.readings;
 
-import io.gridshed.core.premises.PartRevision;
+import io.gridshed.settlement.premises.PartRevision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;

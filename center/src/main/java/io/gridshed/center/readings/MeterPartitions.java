@@ -1,7 +1,7 @@
 package io.gridshed.center.readings;
 
 import com.google.common.io.Closer;
-import io.gridshed.core.premises.proto.MeterReadings;
+import io.gridshed.proto.premises.MeterReadings;
 import io.gridshed.server.node.NodeContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.BufferedInputStream;

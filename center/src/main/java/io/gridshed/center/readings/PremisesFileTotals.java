@@ -1,8 +1,8 @@
 package io.gridshed.center.readings;
 
 import io.gridshed.client.readings.ReadingFileReport;
-import io.gridshed.core.premises.Channel;
-import io.gridshed.core.premises.ValueStatus;
+import io.gridshed.settlement.premises.Channel;
+import io.gridshed.settlement.premises.ValueStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

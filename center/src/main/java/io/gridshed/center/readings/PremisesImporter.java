@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
-import io.gridshed.center.service.FileUpload;
-import io.gridshed.center.service.RequestAuditor;
+import io.gridshed.center.imports.FileUpload;
+import io.gridshed.center.requests.RequestAuditor;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.operator.Outcome;
-import io.gridshed.client.readings.ReadingFormat;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.premises.PremisesGrid;
+import io.gridshed.files.readings.ReadingFormat;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.settlement.premises.PremisesGrid;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,10 +1,10 @@
 package io.gridshed.center.readings;
 
 import com.google.common.collect.ImmutableList;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.core.premises.PartRevision;
-import io.gridshed.core.premises.RevisionOrder;
-import io.gridshed.core.premises.ValueStatus;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.settlement.premises.PartRevision;
+import io.gridshed.settlement.premises.RevisionOrder;
+import io.gridshed.settlement.premises.ValueStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

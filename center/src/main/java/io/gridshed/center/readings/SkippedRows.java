@@ -1,8 +1,8 @@
 package io.gridshed.center.readings;
 
 import com.google.common.hash.Hashing;
-import io.gridshed.client.readings.MeterValueSink.MeterKey;
 import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.files.readings.MeterValueSink.MeterKey;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -2,24 +2,24 @@ package io.gridshed.center.reconciliation;
 
 import com.google.common.collect.Lists;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.core.center.CellTable;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.EventReconciliation;
-import io.gridshed.core.center.proto.CellIdentity;
-import io.gridshed.core.center.proto.CellRecord;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.EventsFinished;
-import io.gridshed.core.center.proto.MergeLocalAction;
-import io.gridshed.core.center.proto.RecordRollback;
-import io.gridshed.core.center.proto.Rollback;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.centerstate.CellTable;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.EventReconciliation;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.LocalAuditRecord;
+import io.gridshed.proto.center.CellIdentity;
+import io.gridshed.proto.center.CellRecord;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.EventsFinished;
+import io.gridshed.proto.center.MergeLocalAction;
+import io.gridshed.proto.center.RecordRollback;
+import io.gridshed.proto.center.Rollback;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.cell.proto.ListLocalActionsResponse;
+import io.gridshed.server.cell.proto.RegionStatus;
 import io.gridshed.server.node.Futures;
-import io.gridshed.server.region.proto.ListLocalActionsResponse;
-import io.gridshed.server.region.proto.RegionStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,10 +51,10 @@ final class CellSupervisor {
     private record KnownState(CellRecord cell, List<String> unfinishedEventIds) {}
 
     private final CenterReplica replica;
-    private final RegionLink link;
+    private final CellLink link;
     private boolean wasReachable;
 
-    CellSupervisor(CenterReplica replica, RegionLink link) {
+    CellSupervisor(CenterReplica replica, CellLink link) {
         this.replica = replica;
         this.link = link;
     }
@@ -137,7 +137,7 @@ final class CellSupervisor {
         return cell.getRollback() != Rollback.ROLLBACK_CENTER
                 && !replica.conflictsWithArchive()
                 && link.getLastContact()
-                        .map(RegionLink.Contact::status)
+                        .map(CellLink.Contact::status)
                         .filter(status -> status.getEpoch() > 0
                                 && status.getCellId().equals(cell.getCellId())
                                 && !isCellAhead(status, state))

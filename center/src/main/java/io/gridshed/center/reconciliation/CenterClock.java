@@ -1,7 +1,7 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.registry.time.TimeSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,16 +12,16 @@ import java.util.function.Supplier;
  * <p>A region reads an event's start and end in region time, which a majority of its voters has agreed on. Without this
  * check, one center node whose wall clock is 10 minutes ahead would delay an immediate event by 10 minutes.
  */
-public record CenterClock(TimeSource host, Supplier<List<RegionLink.Contact>> contactSource) implements TimeSource {
+public record CenterClock(TimeSource host, Supplier<List<CellLink.Contact>> contactSource) implements TimeSource {
     private static final long MAX_CONTACT_AGE_NANOS = Duration.ofMinutes(10).toNanos();
     private static final long MAX_SKEW_MILLIS = ControlTiming.MAX_SERVER_SKEW.toMillis();
 
     @Override
     public long getEpochMillis() {
-        List<RegionLink.Contact> allContacts = contactSource.get();
+        List<CellLink.Contact> allContacts = contactSource.get();
         long nowNanos = host.getMonotonicNanos();
         long wallMillis = host.getEpochMillis();
-        List<RegionLink.Contact> contacts = allContacts.stream()
+        List<CellLink.Contact> contacts = allContacts.stream()
                 .filter(contact -> nowNanos - contact.receivedNanos() < MAX_CONTACT_AGE_NANOS)
                 .toList();
         // A region read its time between the call's start and its answer, which gives an upper and a lower bound.
@@ -45,12 +45,12 @@ public record CenterClock(TimeSource host, Supplier<List<RegionLink.Contact>> co
     /** Turns true a minute before the check ends, so that false also holds for a time that is read just afterwards. */
     @Override
     public boolean isUnchecked() {
-        List<RegionLink.Contact> contacts = contactSource.get();
+        List<CellLink.Contact> contacts = contactSource.get();
         long maxAgeNanos = MAX_CONTACT_AGE_NANOS - Duration.ofMinutes(1).toNanos();
         return contacts.stream().noneMatch(contact -> host.getMonotonicNanos() - contact.receivedNanos() < maxAgeNanos);
     }
 
-    private static long extrapolateTime(RegionLink.Contact contact, long elapsedNanos) {
+    private static long extrapolateTime(CellLink.Contact contact, long elapsedNanos) {
         return contact.status().getRegionTimeMillis()
                 + Duration.ofNanos(elapsedNanos).toMillis();
     }

@@ -2,8 +2,8 @@ package io.gridshed.center.reconciliation;
 
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.RollbackGuard;
-import io.gridshed.core.center.DecisionCopies;
-import io.gridshed.core.center.proto.DecisionCopy;
+import io.gridshed.centerstate.DecisionCopies;
+import io.gridshed.proto.center.DecisionCopy;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.server.task.Signal;
 import java.time.Duration;
@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. One on a payment run always goes to the cells. */
-record DecisionProtector(CenterReplica replica, RegionLinks links) {
+record DecisionProtector(CenterReplica replica, CellLinks links) {
     /** Together below the delay after which the CLI repeats a request at another node. */
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofMillis(150);
 
@@ -39,7 +39,7 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
                     return true;
                 }
             }
-            for (RegionLink link : links.listLinks()) {
+            for (CellLink link : links.listLinks()) {
                 if (!regionFilter.test(link.getRegion())) {
                     continue;
                 }

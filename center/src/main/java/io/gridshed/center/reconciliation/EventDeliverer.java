@@ -2,12 +2,12 @@ package io.gridshed.center.reconciliation;
 
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.RollbackGuard;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.EventReconciliation;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.EventDelivered;
-import io.gridshed.server.region.proto.DeliverEventResponse;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.EventReconciliation;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.EventDelivered;
+import io.gridshed.server.cell.proto.DeliverEventResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,12 +22,12 @@ final class EventDeliverer {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private final CenterReplica replica;
-    private final RegionLinks links;
+    private final CellLinks links;
     private final BiConsumer<Runnable, Runnable> runAttempt;
     private final Set<EventTable.Delivery> inFlight = ConcurrentHashMap.newKeySet();
 
     /** @param runAttempt runs its first argument in the background, and the second when that has returned or failed */
-    EventDeliverer(CenterReplica replica, RegionLinks links, BiConsumer<Runnable, Runnable> runAttempt) {
+    EventDeliverer(CenterReplica replica, CellLinks links, BiConsumer<Runnable, Runnable> runAttempt) {
         this.replica = replica;
         this.links = links;
         this.runAttempt = runAttempt;
@@ -76,7 +76,7 @@ final class EventDeliverer {
     private void deliverEvent(EventTable.Delivery delivery) {
 
         DeliverEventResponse response =
-                links.getLink(delivery.region()).deliverEvent(delivery.spec(), RegionLink.CHANGE_TIMEOUT);
+                links.getLink(delivery.region()).deliverEvent(delivery.spec(), CellLink.CHANGE_TIMEOUT);
         RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
         EventDelivered.Builder delivered =
                 EventDelivered.newBuilder().setCancelHardEndMillis(response.getCancelHardEndMillis());

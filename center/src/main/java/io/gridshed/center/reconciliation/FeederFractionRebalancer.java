@@ -1,16 +1,16 @@
 package io.gridshed.center.reconciliation;
 
-import static io.gridshed.core.region.ReturnLimitShares.getFeederFraction;
+import static io.gridshed.cellstate.ReturnLimitShares.getFeederFraction;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.gridshed.center.events.FeederLimitSplitter;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.service.FeederLimitSplitter;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.RebalanceShares;
-import io.gridshed.core.region.proto.FeederFractions;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.proto.cell.FeederFractions;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.center.RebalanceShares;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

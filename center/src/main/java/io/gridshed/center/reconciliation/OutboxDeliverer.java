@@ -1,24 +1,24 @@
 package io.gridshed.center.reconciliation;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.cellstate.GatedChanges;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.Outbox;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.OutboxItem;
-import io.gridshed.core.center.proto.OutboxItemDelivered;
-import io.gridshed.core.format.MessageLists;
-import io.gridshed.core.region.GatedChanges;
-import io.gridshed.core.region.proto.AdoptDevices;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.Fence;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.Outbox;
+import io.gridshed.proto.cell.AdoptDevices;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.Fence;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.TransferRecord;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.OutboxItem;
+import io.gridshed.proto.center.OutboxItemDelivered;
+import io.gridshed.registry.format.MessageLists;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.cell.proto.RegionStatus;
 import io.gridshed.server.node.Futures;
-import io.gridshed.server.region.proto.RegionStatus;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,7 +55,7 @@ final class OutboxDeliverer {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private final CenterReplica replica;
-    private final RegionLink link;
+    private final CellLink link;
     private final CellSupervisor supervisor;
     private final ForeignKeys foreignKeys;
 
@@ -85,7 +85,7 @@ final class OutboxDeliverer {
     /** @param archived completes when the batch may be sent */
     private record Attempt(Batch batch, CompletableFuture<?> archived, CompletableFuture<ControlResult> answer) {}
 
-    OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor, ForeignKeys foreignKeys) {
+    OutboxDeliverer(CenterReplica replica, CellLink link, CellSupervisor supervisor, ForeignKeys foreignKeys) {
         this.replica = replica;
         this.link = link;
         this.supervisor = supervisor;
@@ -276,7 +276,7 @@ final class OutboxDeliverer {
         if (result.getLastLocalActionSequence()
                 > replica.readState(
                         state -> state.getCells().getCell(link.getRegion()).getLocalActionSequence())) {
-            supervisor.mergeLocalActions(RegionLink.CHANGE_TIMEOUT);
+            supervisor.mergeLocalActions(CellLink.CHANGE_TIMEOUT);
         }
         List<TransferRecord> records = result.getTransferRecordsList();
         List<List<TransferRecord>> parts = MessageLists.partitionBySize(

@@ -2,14 +2,14 @@ package io.gridshed.center.reconciliation;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.center.OwnershipUnion;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.region.proto.FinalOwnershipLists;
-import io.gridshed.core.region.proto.OwnershipLists;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.centerstate.OwnershipUnion;
+import io.gridshed.proto.cell.FinalOwnershipLists;
+import io.gridshed.proto.cell.OwnershipLists;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.OwnershipPeriods;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** After an upgrade, gives the center and every cell the same ownership periods for the devices that an earlier release has moved. */
-record OwnershipUpgrade(CenterReplica replica, RegionLinks links) {
+record OwnershipUpgrade(CenterReplica replica, CellLinks links) {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipUpgrade.class);
     private static final int DEVICES_PER_ENTRY = 1000;
 
@@ -27,7 +27,7 @@ record OwnershipUpgrade(CenterReplica replica, RegionLinks links) {
         if (!replica.isLeader()
                 || !replica.readState(state ->
                         state.isOwnershipProvisional() && !state.getOutbox().hasOwnershipChanges())
-                || links.listLinks().stream().anyMatch(RegionLink::isCutOff)) {
+                || links.listLinks().stream().anyMatch(CellLink::isCutOff)) {
             return;
         }
         DeviceDirectory directory = replica.readState(CenterState::getDirectory);
@@ -54,7 +54,7 @@ record OwnershipUpgrade(CenterReplica replica, RegionLinks links) {
     /** Returns the cells' copies by directory index and region, for each device of which any site has a list. */
     private Map<Integer, SortedMap<String, OwnershipPeriods>> fetchCopies(DeviceDirectory directory) {
         Map<Integer, SortedMap<String, OwnershipPeriods>> copiesByDevice = new TreeMap<>();
-        for (RegionLink link : links.listLinks()) {
+        for (CellLink link : links.listLinks()) {
             replica.readState(_ -> directory.findListedDevices(link.getRegion()))
                     .forEach((int index) -> copiesByDevice.putIfAbsent(index, new TreeMap<>()));
             for (OwnershipLists lists : link.fetchOwnershipLists()) {

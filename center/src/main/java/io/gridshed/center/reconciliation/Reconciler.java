@@ -25,11 +25,7 @@ public final class Reconciler implements AutoCloseable {
 
     /** @param tasks is closed with the reconciler */
     public static Reconciler startReconciler(
-            NodeContext context,
-            TaskRunner tasks,
-            CenterReplica replica,
-            RegionLinks links,
-            Duration rebalanceInterval) {
+            NodeContext context, TaskRunner tasks, CenterReplica replica, CellLinks links, Duration rebalanceInterval) {
         var reconciler = new Reconciler(tasks, replica.getWaiter());
         replica.setDecisionProtector(new DecisionProtector(replica, links)::protectDecision);
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);

@@ -1,7 +1,7 @@
 package io.gridshed.center.reconciliation;
 
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.Rejection;
 import io.gridshed.replication.LogUnavailableException;
 import java.util.EnumSet;
 import java.util.Set;

@@ -5,18 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
+import io.gridshed.center.events.ApprovalSettings;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.service.ApprovalSettings;
+import io.gridshed.centerstate.CellShares;
+import io.gridshed.centerstate.EventTable;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.RebalanceShares;
-import io.gridshed.core.dispatch.RegionShares;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.proto.cell.EventPhase;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.center.RebalanceShares;
+import io.gridshed.proto.dispatch.RoundMeasurement;
+import io.gridshed.server.cell.proto.RegionEventStatus;
 import io.gridshed.server.node.Futures;
-import io.gridshed.server.region.proto.RegionEventStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,9 +33,9 @@ final class ShareRebalancer {
 
     private final Supplier<ClusterConfig> getConfig;
     private final CenterReplica replica;
-    private final RegionLinks links;
+    private final CellLinks links;
 
-    ShareRebalancer(Supplier<ClusterConfig> getConfig, CenterReplica replica, RegionLinks links) {
+    ShareRebalancer(Supplier<ClusterConfig> getConfig, CenterReplica replica, CellLinks links) {
         this.getConfig = getConfig;
         this.replica = replica;
         this.links = links;
@@ -78,7 +78,7 @@ final class ShareRebalancer {
     }
 
     private Optional<RebalanceShares> planShares(EventRecord event, Map<String, RegionEventStatus> statuses) {
-        Map<String, RegionShares.RegionLoad> loads = new TreeMap<>();
+        Map<String, CellShares.RegionLoad> loads = new TreeMap<>();
         event.getSharesMap().forEach((region, share) -> {
             RegionEventStatus status = statuses.getOrDefault(region, RegionEventStatus.getDefaultInstance());
             boolean isAdjustable = status.hasPlan()
@@ -89,13 +89,13 @@ final class ShareRebalancer {
             RoundMeasurement measurement = status.getLastRound().getMeasurement();
             loads.put(
                     region,
-                    RegionShares.RegionLoad.fromRound(
+                    CellShares.RegionLoad.fromRound(
                             share.getWatts(), status.getSpec(), measurement, status.getPlan(), isAdjustable));
         });
         RebalanceShares.Builder request =
                 RebalanceShares.newBuilder().setEventId(event.getEventId()).setBaseRevision(event.getRevision());
         ApprovalSettings.readSettings(getConfig.get()).findThresholdWatts().ifPresent(request::setThresholdWatts);
-        return RegionShares.rebalanceShares(loads)
+        return CellShares.rebalanceShares(loads)
                 .map(shares -> request.putAllShareWatts(shares).build());
     }
 }

@@ -3,11 +3,10 @@ package io.gridshed.center.results;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Throwables;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.RequestAuditor;
-import io.gridshed.center.service.RequestRunner;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.center.requests.RequestAuditor;
+import io.gridshed.center.requests.RequestRunner;
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.Problem;
@@ -16,21 +15,22 @@ import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.center.proto.Refusal;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.verification.SettlementMethod;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.center.Refusal;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.server.http.Problems;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.results.RegionalResultRoutes;
 import io.gridshed.server.results.VersionRequests;
 import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.server.task.TaskRunner;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.SettlementMethod;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class CenterResults implements AutoCloseable {
     private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
 
     private final EventVersions versions;
-    private final Function<String, RegionResultsClient> regionClients;
+    private final Function<String, CellResultsClient> regionClients;
     private final VersionCollector collector;
     private final RequestAuditor audit;
     private final TaskRunner tasks;
@@ -58,7 +58,7 @@ public final class CenterResults implements AutoCloseable {
                 log, chains, context.secrets().readResultsKey(context.node().site()), context.timeSource());
         this.audit = audit;
         tasks = context.createTaskRunner();
-        regionClients = region -> RegionResultsClient.connectToRegion(context, region);
+        regionClients = region -> CellResultsClient.connectToRegion(context, region);
         collector = new VersionCollector(versions, () -> context.config().getRegionNames(), regionClients);
     }
 

@@ -2,21 +2,21 @@ package io.gridshed.center.results;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.EventManifest.RegionReference;
-import io.gridshed.core.results.Manifest;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultStage;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.results.SignedManifest;
-import io.gridshed.core.results.proto.EventVersionEntry;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.proto.results.EventVersionEntry;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.registry.results.SignedManifest;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.ArchiveScope;
-import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.results.ResultEncoding;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.EventManifest.RegionReference;
+import io.gridshed.settlement.results.Manifest;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultStage;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.results.ResultVersion;
 import java.security.PrivateKey;
 import java.time.Instant;
 import java.util.Collection;
@@ -183,7 +183,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         return new ResultVersion(
                 parseEventManifest(entry),
                 entry.getRegionalManifestsList().stream()
-                        .map(RegionResultsClient::parseManifest)
+                        .map(CellResultsClient::parseManifest)
                         .toList());
     }
 }

@@ -2,21 +2,21 @@ package io.gridshed.center.results;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.gridshed.center.service.RequestRunner;
+import io.gridshed.center.requests.RequestRunner;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.results.ResultResponses;
-import io.gridshed.core.center.proto.Refusal;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.EventManifest.RegionReference;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.RegionalView;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.proto.center.Refusal;
+import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.results.proto.MethodUse;
 import io.gridshed.server.results.proto.VersionRequest;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.EventManifest.RegionReference;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.RegionalView;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.results.ResultVersion;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
@@ -52,21 +52,21 @@ final class VersionCollector {
 
     private final EventVersions versions;
     private final Supplier<List<String>> listRegions;
-    private final Function<String, RegionResultsClient> regionClients;
+    private final Function<String, CellResultsClient> regionClients;
 
     /** When the background task first saw a regional version that the center does not list yet. */
     private final Map<String, Long> pendingSinceMillis = new HashMap<>();
 
     private final Map<Share, Long> retryMillis = new ConcurrentHashMap<>();
 
-    private final Map<String, RegionVersionFeed> feedsByRegion = new ConcurrentHashMap<>();
+    private final Map<String, CellVersionFeed> feedsByRegion = new ConcurrentHashMap<>();
     /** The events whose newest version had a missing region when it was last read. */
     private final Set<String> incompleteEventIds = new ConcurrentSkipListSet<>();
 
     VersionCollector(
             EventVersions versions,
             Supplier<List<String>> listRegions,
-            Function<String, RegionResultsClient> regionClients) {
+            Function<String, CellResultsClient> regionClients) {
         this.versions = versions;
         this.listRegions = listRegions;
         this.regionClients = regionClients;
@@ -241,9 +241,9 @@ final class VersionCollector {
     }
 
     private List<PublishedManifest<RegionalManifest>> fetchAdditions(String region) {
-        RegionResultsClient client = regionClients.apply(region);
+        CellResultsClient client = regionClients.apply(region);
         List<PublishedManifest<RegionalManifest>> additions = new ArrayList<>(feedsByRegion
-                .computeIfAbsent(region, _ -> new RegionVersionFeed())
+                .computeIfAbsent(region, _ -> new CellVersionFeed())
                 .fetchNewVersions(client, eventId -> findListedVersion(eventId, region)));
         incompleteEventIds.forEach(eventId -> {
             EventManifest version = findNewestManifest(eventId).orElseThrow();

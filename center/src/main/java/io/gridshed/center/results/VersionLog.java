@@ -1,7 +1,7 @@
 package io.gridshed.center.results;
 
-import io.gridshed.core.results.proto.EventVersionEntry;
-import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.proto.results.EventVersionEntry;
+import io.gridshed.proto.results.ResultEntryOutcome;
 import io.gridshed.replication.ArchiveScope;
 import java.util.List;
 import java.util.Optional;

@@ -2,14 +2,14 @@ package io.gridshed.center.routes;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.FileUpload;
+import io.gridshed.center.CenterServices;
+import io.gridshed.center.imports.FileUpload;
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Forecast;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.WeatherImportReport;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;

@@ -1,17 +1,17 @@
 package io.gridshed.center.routes;
 
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.FileUpload;
-import io.gridshed.center.service.MappingService;
+import io.gridshed.center.CenterServices;
+import io.gridshed.center.imports.FileUpload;
+import io.gridshed.center.imports.MappingService;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.FeederLimit;
 import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.SavedMapping;
+import io.gridshed.files.csv.ColumnMapping;
 import io.gridshed.server.http.Route;
 import java.util.List;
 

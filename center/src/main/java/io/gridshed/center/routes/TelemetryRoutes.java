@@ -2,12 +2,12 @@ package io.gridshed.center.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gridshed.center.service.TelemetrySampler;
+import io.gridshed.center.events.TelemetrySampler;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Principal;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.TelemetrySample;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.auth.Authenticator;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.http.Request;

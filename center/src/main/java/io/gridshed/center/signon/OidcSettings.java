@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.OperatorRequest;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.SystemTimeSource;

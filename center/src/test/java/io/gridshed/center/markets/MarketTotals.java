@@ -3,7 +3,7 @@ package io.gridshed.center.markets;
 import io.gridshed.client.markets.Market;
 import io.gridshed.client.markets.MarketResource;
 import io.gridshed.client.markets.MarketSettlement;
-import io.gridshed.core.results.SummedLoad;
+import io.gridshed.settlement.results.SummedLoad;
 import java.math.BigDecimal;
 import java.util.List;
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
-import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.results.proto.TimeRange;
+import io.gridshed.proto.results.TimeRange;
+import io.gridshed.registry.device.OwnershipPeriods;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

@@ -5,12 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.cellstate.ReturnLimitShares;
+import io.gridshed.center.imports.FileUpload;
+import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.FileUpload;
-import io.gridshed.client.csv.ColumnMapping;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.operator.AmendPreview;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
@@ -18,9 +17,10 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
-import io.gridshed.core.plan.proto.EventPlan;
-import io.gridshed.core.region.ReturnLimitShares;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.files.csv.ColumnMapping;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.plan.EventPlan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -202,7 +202,7 @@ class AmendGuardTest {
                 center.context,
                 center.context.createTaskRunner(),
                 center.replica,
-                new RegionLinks(center.context, Duration.ofSeconds(60)),
+                new CellLinks(center.context, Duration.ofSeconds(60)),
                 Duration.ofMillis(50))) {
             EventSpec raised = center.awaitEvent(EVENT_ID, spec -> spec.getTargetWatts() > 500_000);
 

@@ -4,10 +4,10 @@ import static io.gridshed.center.openadr.TestCenter.START;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.center.service.Caller;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.EventRequest;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

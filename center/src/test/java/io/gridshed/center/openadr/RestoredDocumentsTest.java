@@ -2,7 +2,7 @@ package io.gridshed.center.openadr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.proto.cell.SnapshotPart;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -4,9 +4,9 @@ import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.center.payments.PaymentService;
-import io.gridshed.center.service.Caller;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.payments.PaymentRunRequest;
-import io.gridshed.core.center.CenterState;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

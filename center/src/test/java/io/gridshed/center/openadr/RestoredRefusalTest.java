@@ -5,13 +5,13 @@ import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.center.service.Caller;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.center.proto.DecisionCopy;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.proto.center.DecisionCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -8,14 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import io.gridshed.center.EventCell;
-import io.gridshed.center.service.Caller;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.centerstate.EventTable;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.operator.AmendRequest;
-import io.gridshed.client.operator.ClusterHealth.RegionState;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.client.operator.ClusterHealth.CellState;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.center.OpenAdrObject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -241,7 +241,7 @@ class StandingDispatchTest {
 
     private void awaitReadyRegions() {
         waitUntil()
-                .until(() -> center.services.regions().getRegionHealth("south").state() == RegionState.READY);
+                .until(() -> center.services.regions().getRegionHealth("south").state() == CellState.READY);
     }
 
     /** Returns intervals of 10 minutes, of which the last never ends. */

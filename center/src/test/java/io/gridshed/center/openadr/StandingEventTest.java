@@ -8,17 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Closer;
+import io.gridshed.cellstate.EventSteps;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.EventCell;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.EventQuoter;
+import io.gridshed.center.events.EventQuoter;
+import io.gridshed.center.reconciliation.CellLinks;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
-import io.gridshed.core.center.proto.OpenAdrObject;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.TimePeriod;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.TimePeriod;
+import io.gridshed.proto.center.OpenAdrObject;
 import io.gridshed.server.registry.RegionViews;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -271,7 +271,7 @@ class StandingEventTest {
         OpenAdrObject object = center.replica.readState(state ->
                 state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, id).orElseThrow());
         center.advanceMinutes(20);
-        var links = new RegionLinks(center.context, Duration.ofSeconds(60));
+        var links = new CellLinks(center.context, Duration.ofSeconds(60));
         var dispatcher = new EventDispatcher(
                 OpenAdrSettings.DEFAULT,
                 center.replica,

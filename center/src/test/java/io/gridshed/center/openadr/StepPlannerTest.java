@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;

@@ -8,38 +8,30 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.center.CenterServices;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.EventCell;
-import io.gridshed.center.ScriptedRegion;
+import io.gridshed.center.ScriptedCell;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLinks;
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.requests.Caller;
+import io.gridshed.centerstate.CenterRecovery;
+import io.gridshed.centerstate.EventTable;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.KeyFiles;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.DecisionCopy;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.LostPeriod;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultStage;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.time.TimeSource;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.proto.center.DecisionCopy;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cluster.ClusterInitializer;
@@ -49,6 +41,14 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.openadr.OpenAdrJson;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.rpc.RpcServer;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.LostPeriod;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultStage;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.VerificationParameters;
 import io.micrometer.core.instrument.Counter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -80,10 +80,10 @@ final class TestCenter implements Closeable {
     static final Instant START = Instant.parse("2030-07-01T12:00:00Z");
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    final ScriptedRegion region = new ScriptedRegion();
+    final ScriptedCell region = new ScriptedCell();
 
     /** Is in the cluster only if it has two regions. */
-    final ScriptedRegion secondRegion = new ScriptedRegion();
+    final ScriptedCell secondRegion = new ScriptedCell();
 
     final ClusterDirectory directory;
     final NodeContext context;
@@ -205,7 +205,7 @@ final class TestCenter implements Closeable {
     }
 
     /** Makes a real state machine decide on the events of {@code scripted}. */
-    EventCell attachCell(ScriptedRegion scripted) {
+    EventCell attachCell(ScriptedCell scripted) {
         var cell = new EventCell(epochMillis::get);
         scripted.eventCell = cell;
         return cell;
@@ -259,10 +259,7 @@ final class TestCenter implements Closeable {
         var oldState = new CenterStateMachine(new ResultVersionChains());
         oldState.restoreSnapshot(snapshot);
         startLeader(
-                oldState,
-                new InMemoryLog(oldState),
-                ClusterHealth.RegionState.CENTER_ROLLED_BACK,
-                conflictsWithArchive);
+                oldState, new InMemoryLog(oldState), ClusterHealth.CellState.CENTER_ROLLED_BACK, conflictsWithArchive);
     }
 
     void stopLeader() throws IOException {
@@ -415,14 +412,14 @@ final class TestCenter implements Closeable {
     }
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
-        startLeader(stateMachine, newLog, ClusterHealth.RegionState.READY, /* conflictsWithArchive= */ false);
+        startLeader(stateMachine, newLog, ClusterHealth.CellState.READY, /* conflictsWithArchive= */ false);
     }
 
     /** @param conflictsWithArchive is constant for each leader, because its tasks can still run after it has been closed */
     private void startLeader(
             CenterStateMachine stateMachine,
             InMemoryLog newLog,
-            ClusterHealth.RegionState expectedState,
+            ClusterHealth.CellState expectedState,
             boolean conflictsWithArchive) {
         log = newLog;
         leaderState = stateMachine;
@@ -433,7 +430,7 @@ final class TestCenter implements Closeable {
                         ? conflictsWithArchive
                         : method.invoke(newLog, arguments));
         replica = CenterReplica.createReplica(stateMachine, observedLog, context.timeSource(), regionNames);
-        var links = new RegionLinks(context, TIMEOUT);
+        var links = new CellLinks(context, TIMEOUT);
         leader.register(Reconciler.startReconciler(
                 context, context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);
         Duration deliveryTimeout = Duration.ofMillis(100);

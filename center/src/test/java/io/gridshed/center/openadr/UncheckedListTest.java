@@ -3,12 +3,12 @@ package io.gridshed.center.openadr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.center.service.Caller;
-import io.gridshed.center.service.FileUpload;
-import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.center.imports.FileUpload;
+import io.gridshed.center.requests.Caller;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.files.csv.ColumnMapping;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,7 +2,7 @@ package io.gridshed.center.payments;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.results.ResultStage;
+import io.gridshed.settlement.results.ResultStage;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

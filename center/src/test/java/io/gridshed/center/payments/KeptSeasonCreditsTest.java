@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.centerstate.CenterRecovery;
 import io.gridshed.client.payments.PaymentRun;
 import io.gridshed.client.payments.ProgramRate;
-import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.payments.proto.LostRuns;
+import io.gridshed.proto.payments.LostRuns;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;

@@ -3,30 +3,31 @@ package io.gridshed.center.payments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.OwnershipEnds;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.results.EventParticipants;
-import io.gridshed.core.results.EventWindow;
-import io.gridshed.core.results.InMemoryResult;
-import io.gridshed.core.results.Manifest;
-import io.gridshed.core.results.ResourceHomes;
-import io.gridshed.core.results.ResourceMembers;
-import io.gridshed.core.results.RowCodec;
-import io.gridshed.core.results.SummedLoad;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.ReadingLoader;
-import io.gridshed.core.verification.ResultRow;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.EventWindow;
+import io.gridshed.cellstate.OwnershipEnds;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.cell.TransferRecord;
+import io.gridshed.proto.dispatch.EventDesign;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.settlement.results.EventParticipants;
+import io.gridshed.settlement.results.InMemoryResult;
+import io.gridshed.settlement.results.Manifest;
+import io.gridshed.settlement.results.ResourceHomes;
+import io.gridshed.settlement.results.ResourceMembers;
+import io.gridshed.settlement.results.RowCodec;
+import io.gridshed.settlement.results.SummedLoad;
+import io.gridshed.settlement.results.WindowIntervals;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.ReadingLoader;
+import io.gridshed.settlement.verification.ResultRow;
+import io.gridshed.settlement.verification.VerificationParameters;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -40,7 +41,7 @@ final class ModelRegion {
     private static final int INTERVAL_SECONDS = 60;
 
     final String name;
-    final RegionStateMachine state = new RegionStateMachine();
+    final CellStateMachine state = new CellStateMachine();
     private long nowMillis;
     private long centerSequence;
 
@@ -53,7 +54,7 @@ final class ModelRegion {
 
     @CanIgnoreReturnValue
     ControlResult applyEntry(Consumer<ControlEntry.Builder> setContent) {
-        ControlEntry.Builder entry = RegionStateMachine.createEntry(nowMillis);
+        ControlEntry.Builder entry = CellStateMachine.createEntry(nowMillis);
         setContent.accept(entry);
         return state.applyEntry(state.getAppliedIndex() + 1, entry.build());
     }
@@ -81,7 +82,7 @@ final class ModelRegion {
 
     /** @param newCandidates those that the round surveys */
     void applyRound(RoaringBitmap newCandidates, RoaringBitmap added, RoaringBitmap released) {
-        RegionEvent event = getEvent();
+        CellEvent event = getEvent();
         long startMillis = event.getSpec().getStartMillis();
         RoundEntry.Builder round = RoundEntry.newBuilder()
                 .setEventId(EVENT_ID)
@@ -111,7 +112,7 @@ final class ModelRegion {
                 .setObservedLogIndex(observedIndex));
     }
 
-    RegionEvent getEvent() {
+    CellEvent getEvent() {
         return state.findEvent(EVENT_ID).orElseThrow();
     }
 
@@ -155,7 +156,7 @@ final class ModelRegion {
                 getEvent(), List.of(), state.getRegistry(), parameters, List.of(), _ -> List.of(), homes);
         return SummedLoad.computeLoad(
                 parameters,
-                EventWindow.listDispatchedPeriods(getEvent()),
+                WindowIntervals.listDispatchedPeriods(getEvent()),
                 members,
                 members::getMemberId,
                 readings,

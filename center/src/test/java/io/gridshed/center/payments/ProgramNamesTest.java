@@ -3,10 +3,10 @@ package io.gridshed.center.payments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.center.service.ProgramNames;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.UpdateProgram;
+import io.gridshed.center.programs.ProgramNames;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.OperatorRequest;
+import io.gridshed.proto.center.UpdateProgram;
 import org.junit.jupiter.api.Test;
 
 /** Release 0.2.0 could store names that differ only in letter case. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.client.payments.HomeEarnings;
 import io.gridshed.client.payments.ProgramRate;
-import io.gridshed.core.verification.MeterSource;
+import io.gridshed.settlement.verification.MeterSource;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;

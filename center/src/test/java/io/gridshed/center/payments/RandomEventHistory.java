@@ -2,17 +2,17 @@ package io.gridshed.center.payments;
 
 import static io.gridshed.center.payments.ModelRegion.EVENT_ID;
 
-import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.OwnershipList;
-import io.gridshed.core.region.proto.RestrictionKind;
-import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.OwnershipList;
+import io.gridshed.proto.cell.RestrictionKind;
+import io.gridshed.proto.cell.TransferRecord;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.device.OwnershipPeriods;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.verification.DeviceReadings;
+import io.gridshed.settlement.verification.InMemoryReadings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,13 +3,13 @@ package io.gridshed.center.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.gridshed.client.readings.MeterValueSink.MeterKey;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.premises.PremisesGrid;
-import io.gridshed.core.premises.ValueStatus;
-import io.gridshed.core.premises.proto.MeterBatch;
-import io.gridshed.core.premises.proto.MeterPeriod;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.files.readings.MeterValueSink.MeterKey;
+import io.gridshed.proto.premises.MeterBatch;
+import io.gridshed.proto.premises.MeterPeriod;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.settlement.premises.PremisesGrid;
+import io.gridshed.settlement.premises.ValueStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

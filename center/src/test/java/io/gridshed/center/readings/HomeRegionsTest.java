@@ -2,11 +2,11 @@ package io.gridshed.center.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.DeviceBatch;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.proto.center.DeviceBatch;
+import io.gridshed.registry.results.ResultVersionChains;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

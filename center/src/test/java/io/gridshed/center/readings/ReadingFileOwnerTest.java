@@ -3,12 +3,12 @@ package io.gridshed.center.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.readings.ReadingRows;
-import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.proto.OwnershipList;
-import io.gridshed.core.region.proto.OwnershipPeriod;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.readings.ReadingRows;
+import io.gridshed.proto.cell.OwnershipList;
+import io.gridshed.proto.cell.OwnershipPeriod;
+import io.gridshed.registry.device.OwnershipPeriods;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,8 +2,8 @@ package io.gridshed.center.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.time.TimeSource;
-import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.registry.time.TimeSource;
+import io.gridshed.server.cell.proto.RegionStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,17 +51,17 @@ class CenterClockTest {
                 .isFalse();
     }
 
-    private static long readClock(long wallOffsetMillis, RegionLink.Contact... contacts) {
+    private static long readClock(long wallOffsetMillis, CellLink.Contact... contacts) {
         return new CenterClock(new FixedTimeSource(NOW_MILLIS + wallOffsetMillis, 0), () -> List.of(contacts))
                 .getEpochMillis();
     }
 
     /** The region read its time {@code ageMillis} ago, and the answer took {@code delayMillis} to arrive. */
-    private static RegionLink.Contact createContact(long regionOffsetMillis, long ageMillis, long delayMillis) {
+    private static CellLink.Contact createContact(long regionOffsetMillis, long ageMillis, long delayMillis) {
         RegionStatus status = RegionStatus.newBuilder()
                 .setRegionTimeMillis(NOW_MILLIS + regionOffsetMillis - ageMillis)
                 .build();
-        return new RegionLink.Contact(
+        return new CellLink.Contact(
                 status,
                 0,
                 Duration.ofMillis(-ageMillis).toNanos(),

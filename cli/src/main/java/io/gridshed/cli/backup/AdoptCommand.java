@@ -3,12 +3,12 @@ package io.gridshed.cli.backup;
 import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.cell.readings.OldReadings;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.operator.ArchiveStatus;
-import io.gridshed.client.operator.Checks;
-import io.gridshed.region.readings.OldReadings;
+import io.gridshed.files.format.Checks;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.node.LogKind;

@@ -5,10 +5,10 @@ import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.operator.Checks;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.files.format.Checks;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
@@ -115,7 +115,7 @@ final class ArchiveSource implements RestoreSource {
     }
 
     @Override
-    public void detachCell(String region, RegionStateMachine state, long logIndex) {
+    public void detachCell(String region, CellStateMachine state, long logIndex) {
         state.detachFromCell(logIndex);
         if (incompleteSites.contains(region)) {
             // The missing records may have had published versions.

@@ -2,8 +2,8 @@ package io.gridshed.cli.backup;
 
 import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.LogRestorer;
+import io.gridshed.cell.readings.OldReadings;
 import io.gridshed.client.operator.ArchiveStatus;
-import io.gridshed.region.readings.OldReadings;
 import io.gridshed.server.node.LogKind;
 import java.io.IOException;
 import java.util.List;

@@ -8,7 +8,7 @@ import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import io.gridshed.protocol.credential.Secret;
 import io.gridshed.server.log.SnapshotArchives;
 import java.io.IOException;

@@ -2,12 +2,12 @@ package io.gridshed.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.gridshed.cell.readings.OldReadings;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.operator.Checks;
-import io.gridshed.region.readings.OldReadings;
+import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

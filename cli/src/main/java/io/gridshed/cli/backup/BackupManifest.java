@@ -6,9 +6,9 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.node.LogKind;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +32,7 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
      * The snapshot of one log. Earlier releases also wrote {@code unreached_since}.
      *
      * @param outboxSha256 of the log's {@link EarlierOutbox}, if it has one
-     * @param oldReadings the copy of the log's {@link io.gridshed.region.readings.OldReadings}, if it has any
+     * @param oldReadings the copy of the log's {@link io.gridshed.cell.readings.OldReadings}, if it has any
      */
     @JsonIgnoreProperties("unreached_since")
     record Archive(

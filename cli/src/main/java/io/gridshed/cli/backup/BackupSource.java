@@ -4,12 +4,12 @@ import io.gridshed.archive.ArchiveOrder;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.RecordingStateMachine;
 import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.operator.Checks;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
@@ -67,7 +67,7 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     }
 
     @Override
-    public void detachCell(String region, RegionStateMachine state, long logIndex) {
+    public void detachCell(String region, CellStateMachine state, long logIndex) {
         if (lacksRegion(region)) {
             return;
         }

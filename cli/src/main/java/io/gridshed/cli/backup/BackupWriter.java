@@ -1,11 +1,11 @@
 package io.gridshed.cli.backup;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.cell.readings.OldReadings;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.region.readings.OldReadings;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.LogKind;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.backup;
 
-import io.gridshed.core.readings.proto.OutboxBatch;
-import io.gridshed.core.readings.proto.ReadingsSnapshot;
+import io.gridshed.proto.readings.OutboxBatch;
+import io.gridshed.proto.readings.ReadingsSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

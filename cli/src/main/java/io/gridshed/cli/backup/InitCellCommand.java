@@ -1,10 +1,10 @@
 package io.gridshed.cli.backup;
 
 import io.gridshed.archive.LogRestorer;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import java.io.IOException;
@@ -51,7 +51,7 @@ public final class InitCellCommand implements Callable<Integer> {
         }
 
         @Override
-        public void detachCell(String region, RegionStateMachine state, long logIndex) {}
+        public void detachCell(String region, CellStateMachine state, long logIndex) {}
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.gridshed.cli.backup;
 
 import io.gridshed.archive.LogRestorer;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import java.io.IOException;
@@ -21,7 +21,7 @@ interface RestoreSource {
             throws IOException;
 
     /** Turns a loaded control state into that of a cell that awaits its rebuild. */
-    void detachCell(String region, RegionStateMachine state, long logIndex);
+    void detachCell(String region, CellStateMachine state, long logIndex);
 
     /** Returns whether the source lacks changes that the archive would have, such as key rotations. */
     default boolean isBackup() {

@@ -12,23 +12,23 @@ import io.gridshed.archive.Archiver;
 import io.gridshed.archive.LogArchive;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.cell.control.ControlStateMachine;
+import io.gridshed.cell.readings.OldReadings;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.centerstate.CenterRecovery;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.CenterFence;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.TopologyRecord;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.region.control.ControlStateMachine;
-import io.gridshed.region.readings.OldReadings;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.proto.cell.TopologyRecord;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.OfflineReplicas;
@@ -71,7 +71,7 @@ final class SiteRestorer {
     private final Table<String, LogKind, LogRestorer> archives = HashBasedTable.create();
     private final List<StagedLog> stagedLogs = new ArrayList<>();
     private final Map<String, OldReadings> oldReadings = new TreeMap<>();
-    private final Map<String, RegionStateMachine> cells = new TreeMap<>();
+    private final Map<String, CellStateMachine> cells = new TreeMap<>();
     private final long nowMillis = SystemTimeSource.INSTANCE.getEpochMillis();
 
     private record StagedLog(String site, LogKind log, long lastIndex, Path snapshotDirectory) {}
@@ -199,7 +199,7 @@ final class SiteRestorer {
 
     private void stageCell(String region) throws IOException {
         progress.println("Restoring " + region);
-        var state = new RegionStateMachine();
+        var state = new CellStateMachine();
         var control = new ControlStateMachine(state, staging.createStorage());
         long lastIndex = loadLog(region, LogKind.CONTROL, control);
         source.detachCell(region, state, lastIndex);
@@ -278,7 +278,7 @@ final class SiteRestorer {
     }
 
     /** Makes the cell reject the lost center, and then reads its state. */
-    private RegionStateMachine readSurvivingCell(String region) throws IOException {
+    private CellStateMachine readSurvivingCell(String region) throws IOException {
         Path file = staging.createDirectory().resolve("control.zip");
         try (var client =
                 OperatorClient.connectToSite(cluster, config.getVoters(region), OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
@@ -299,7 +299,7 @@ final class SiteRestorer {
         }
         Path directory = staging.createDirectory();
         SnapshotArchives.extractArchive(file, directory);
-        var state = new RegionStateMachine();
+        var state = new CellStateMachine();
         new ControlStateMachine(state, staging.createStorage()).restoreSnapshot(directory);
         return state;
     }

@@ -4,10 +4,10 @@ import com.google.common.collect.Maps;
 import io.gridshed.archive.ArchiveOrder;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.operator.Checks;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.files.format.Checks;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
@@ -38,7 +38,7 @@ record SourceSelector(ClusterDirectory cluster, BackupSource backup, PrintWriter
         }
 
         @Override
-        public void detachCell(String region, RegionStateMachine state, long logIndex) {
+        public void detachCell(String region, CellStateMachine state, long logIndex) {
             archiveSource.detachCell(region, state, logIndex);
         }
     }

@@ -1,12 +1,12 @@
 package io.gridshed.cli.backup;
 
+import io.gridshed.cell.readings.ReadingsStateMachine;
+import io.gridshed.cell.readings.store.SegmentStore;
+import io.gridshed.cell.results.ResultStore;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.region.readings.ReadingsStateMachine;
-import io.gridshed.region.readings.store.SegmentStore;
-import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.store.RecordStorage;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,22 +1,22 @@
 package io.gridshed.cli.baseline;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.common.FileOptions;
 import io.gridshed.cli.results.ResultText;
 import io.gridshed.cli.results.RowWriter;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.readings.ReadingRows;
-import io.gridshed.core.results.InMemoryResult;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.InMemoryReadings;
-import io.gridshed.core.verification.MeterSource;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ResultRow;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.readings.ReadingRows;
+import io.gridshed.settlement.results.InMemoryResult;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.DeviceReadings;
+import io.gridshed.settlement.verification.InMemoryReadings;
+import io.gridshed.settlement.verification.MeterSource;
+import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.ResultRow;
+import io.gridshed.settlement.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

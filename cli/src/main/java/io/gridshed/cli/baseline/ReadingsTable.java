@@ -1,9 +1,9 @@
 package io.gridshed.cli.baseline;
 
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.readings.ReadingRows;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.readings.ReadingRows;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.verification.DeviceReadings;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package io.gridshed.cli.bench;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import picocli.CommandLine.Option;
 
 /** The size of the operator load. */

@@ -1,7 +1,7 @@
 package io.gridshed.cli.broker;
 
 import io.gridshed.cli.common.ExitStatus;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import io.gridshed.cli.bench.CpuSeries;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.report.Report;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;

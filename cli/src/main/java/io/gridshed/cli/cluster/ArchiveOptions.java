@@ -7,7 +7,7 @@ import io.gridshed.archive.ObjectStore;
 import io.gridshed.client.config.ArchiveSettings;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.SecretGenerator;

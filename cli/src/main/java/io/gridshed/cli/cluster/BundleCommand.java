@@ -9,7 +9,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.cluster.SecretGenerator;
 import java.io.IOException;

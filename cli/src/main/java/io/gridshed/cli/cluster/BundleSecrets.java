@@ -6,7 +6,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.auth.TokenAuthority;
 import java.io.IOException;

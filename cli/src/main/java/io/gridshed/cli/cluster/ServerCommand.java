@@ -1,12 +1,12 @@
 package io.gridshed.cli.cluster;
 
 import com.github.luben.zstd.util.Native;
+import io.gridshed.cell.CellNode;
 import io.gridshed.center.CenterNode;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.gateway.udp.StartupListener;
-import io.gridshed.region.RegionNode;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ public final class ServerCommand implements Callable<Integer> {
         // The device port is bound first, so that the requests that arrive during the start can be answered.
         StartupListener listener = nodeConfig.isCenter() ? null : StartupListener.startListening(config, nodeConfig);
         NodeContext context = NodeContext.openContext(directory, nodeId);
-        AutoCloseable node = listener == null ? CenterNode.startNode(context) : RegionNode.startNode(context, listener);
+        AutoCloseable node = listener == null ? CenterNode.startNode(context) : CellNode.startNode(context, listener);
         return server.runUntilStopped(
                 node,
                 context.metrics(),

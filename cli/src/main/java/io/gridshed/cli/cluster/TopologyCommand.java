@@ -3,9 +3,9 @@ package io.gridshed.cli.cluster;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.client.config.Topology;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -1,12 +1,12 @@
 package io.gridshed.cli.common;
 
-import io.gridshed.client.csv.ColumnMapping;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.DateFormat;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.csv.ColumnMapping;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.csv.DateFormat;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;

@@ -6,7 +6,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.http.NodeInfo;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryFile;

@@ -1,10 +1,10 @@
 package io.gridshed.cli.device;
 
 import io.gridshed.cli.common.FileOptions;
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.gridshed.cli.device;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.readings.FaultyMeter;
+import io.gridshed.files.readings.FaultyMeter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

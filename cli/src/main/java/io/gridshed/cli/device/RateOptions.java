@@ -2,7 +2,7 @@ package io.gridshed.cli.device;
 
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.client.payments.ProgramRate;
-import io.gridshed.core.verification.MeterSource;
+import io.gridshed.settlement.verification.MeterSource;
 import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.Optional;

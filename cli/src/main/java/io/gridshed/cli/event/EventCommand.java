@@ -17,7 +17,7 @@ import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
-import io.gridshed.core.dispatch.CommandedLoad;
+import io.gridshed.dispatch.CommandedLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

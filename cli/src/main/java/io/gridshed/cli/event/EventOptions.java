@@ -2,10 +2,10 @@ package io.gridshed.cli.event;
 
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.LocalTimes;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
+import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -13,7 +13,7 @@ import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.client.operator.TargetStep;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;

@@ -3,13 +3,13 @@ package io.gridshed.cli.event;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.cellstate.EventSteps;
 import io.gridshed.cli.operator.LocalTimes;
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.TargetStep;
-import io.gridshed.core.region.EventSteps;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.format.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.gridshed.cli.history;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.gridshed.cli.common.ExitStatus;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.history.HistoryReader;

@@ -5,7 +5,7 @@ import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import java.io.IOException;
 import java.util.UUID;
 import picocli.CommandLine.Option;

@@ -3,11 +3,11 @@ package io.gridshed.cli.operator;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.cli.common.ExitStatus;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.console.Session;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -2,7 +2,7 @@ package io.gridshed.cli.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package io.gridshed.cli.operator;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -1,11 +1,11 @@
 package io.gridshed.cli.payments;
 
 import com.google.common.collect.Range;
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvWriter;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.payments.PaymentRun;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

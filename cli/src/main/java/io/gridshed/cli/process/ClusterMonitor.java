@@ -7,12 +7,12 @@ import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.NodeInfo;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.client.operator.ClusterHealth.RegionState;
+import io.gridshed.client.operator.ClusterHealth.CellState;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.connector.ConnectorMonitor;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.server.http.NodeRoutes;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.runner.Polling;
@@ -124,7 +124,7 @@ public final class ClusterMonitor implements AutoCloseable {
                 config.getSiteNodes(ClusterConfig.CENTER).getFirst().id();
         try {
             return Objects.requireNonNull(clients.get(centerNodeId)).getHealth().regions().stream()
-                    .anyMatch(health -> health.region().equals(region) && health.state() == RegionState.NEEDS_REBUILD);
+                    .anyMatch(health -> health.region().equals(region) && health.state() == CellState.NEEDS_REBUILD);
         } catch (ProblemException e) {
             failureByNodeId.put(centerNodeId, e.getProblem().detail());
             return false;

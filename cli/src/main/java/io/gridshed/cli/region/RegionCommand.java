@@ -7,11 +7,11 @@ import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.TimeReset;
+import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ public final class RegionCommand {
                 details.printTable(out, getTimes());
             });
             boolean isReady =
-                    health.regions().stream().allMatch(region -> region.state() == ClusterHealth.RegionState.READY);
+                    health.regions().stream().allMatch(region -> region.state() == ClusterHealth.CellState.READY);
             return isReady ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
         }
     }

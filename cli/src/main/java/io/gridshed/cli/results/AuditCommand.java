@@ -1,15 +1,15 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.Multimap;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.KeyFiles;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.core.results.EventManifest;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.settlement.results.EventManifest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

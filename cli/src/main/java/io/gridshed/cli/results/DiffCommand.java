@@ -1,18 +1,18 @@
 package io.gridshed.cli.results;
 
 import static io.gridshed.cli.results.ResultText.formatKilowattHours;
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.results.VersionHistory.RegionalChange;
-import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.ResultRow;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.ResultRow;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package io.gridshed.cli.results;
 
 import com.google.common.collect.ImmutableList;
-import io.gridshed.core.results.Manifest;
-import io.gridshed.core.results.RowCodec;
+import io.gridshed.settlement.results.Manifest;
+import io.gridshed.settlement.results.RowCodec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

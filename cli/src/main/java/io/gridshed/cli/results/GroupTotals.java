@@ -2,11 +2,11 @@ package io.gridshed.cli.results;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import io.gridshed.client.csv.CsvWriter;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.RowSums;
-import io.gridshed.core.verification.ResultRow;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.RowSums;
+import io.gridshed.settlement.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

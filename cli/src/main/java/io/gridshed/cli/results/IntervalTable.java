@@ -2,10 +2,10 @@ package io.gridshed.cli.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gridshed.client.csv.CsvWriter;
-import io.gridshed.core.results.IntervalSeries;
-import io.gridshed.core.results.RegionalFigures;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.settlement.results.IntervalSeries;
+import io.gridshed.settlement.results.RegionalFigures;
+import io.gridshed.settlement.verification.VerificationParameters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

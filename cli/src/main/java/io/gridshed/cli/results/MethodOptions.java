@@ -2,12 +2,12 @@ package io.gridshed.cli.results;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.MeterSource;
-import io.gridshed.core.verification.SettlementMethod;
+import io.gridshed.files.format.Checks;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.MeterSource;
+import io.gridshed.settlement.verification.SettlementMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

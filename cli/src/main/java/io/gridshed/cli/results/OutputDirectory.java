@@ -1,6 +1,6 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.results;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.settlement.results.RegionalManifest;
 import java.io.PrintWriter;
 
 /** Reports the progress through the pages of a regional version, at its first page and then every five seconds. */

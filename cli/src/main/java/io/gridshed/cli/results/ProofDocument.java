@@ -1,11 +1,11 @@
 package io.gridshed.cli.results;
 
 import com.google.common.collect.Multimap;
-import io.gridshed.core.results.DeviceProof;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.SignedManifest;
+import io.gridshed.registry.results.SignedManifest;
+import io.gridshed.settlement.results.DeviceProof;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
 import java.security.PublicKey;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultSummary;
-import io.gridshed.core.results.RowCodec;
-import io.gridshed.core.results.RowSums;
-import io.gridshed.core.verification.ControlSums;
-import io.gridshed.core.verification.InMemoryReadings;
-import io.gridshed.core.verification.ResultRow;
-import io.gridshed.core.verification.Verifier;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultSummary;
+import io.gridshed.settlement.results.RowCodec;
+import io.gridshed.settlement.results.RowSums;
+import io.gridshed.settlement.verification.ControlSums;
+import io.gridshed.settlement.verification.InMemoryReadings;
+import io.gridshed.settlement.verification.ResultRow;
+import io.gridshed.settlement.verification.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import org.jspecify.annotations.Nullable;
 
 /** Makes Jackson refuse a missing or null value for each record component that is not {@link Nullable}. */

@@ -1,15 +1,15 @@
 package io.gridshed.cli.results;
 
 import io.gridshed.cli.operator.LocalTimes;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.results.Coverage;
-import io.gridshed.core.results.LostPeriod;
-import io.gridshed.core.results.ReducedHoldout;
-import io.gridshed.core.results.RegionalFigures;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.verification.MeterSource;
-import io.gridshed.core.verification.RampShed;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.results.Coverage;
+import io.gridshed.settlement.results.LostPeriod;
+import io.gridshed.settlement.results.ReducedHoldout;
+import io.gridshed.settlement.results.RegionalFigures;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.MeterSource;
+import io.gridshed.settlement.verification.RampShed;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;

@@ -1,9 +1,9 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.client.csv.CsvWriter;
-import io.gridshed.core.results.MerkleTree;
-import io.gridshed.core.results.RowCodec;
-import io.gridshed.core.verification.ResultRow;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.settlement.results.MerkleTree;
+import io.gridshed.settlement.results.RowCodec;
+import io.gridshed.settlement.verification.ResultRow;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.results;
 
 import static io.gridshed.cli.results.ResultText.formatKilowattHours;
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
@@ -9,13 +9,13 @@ import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.Manifest;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalFigures;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersion;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.Manifest;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalFigures;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.results.ResultVersion;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;

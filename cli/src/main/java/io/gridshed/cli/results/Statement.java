@@ -2,10 +2,10 @@ package io.gridshed.cli.results;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.core.results.Coverage;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultStage;
+import io.gridshed.settlement.results.Coverage;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultStage;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

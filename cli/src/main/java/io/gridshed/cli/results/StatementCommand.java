@@ -1,7 +1,7 @@
 package io.gridshed.cli.results;
 
 import static io.gridshed.cli.results.ResultText.formatKilowattHours;
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.Iterables;
@@ -10,17 +10,17 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.results.Statement.SettledEvent;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.results.Coverage;
-import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.settlement.results.Coverage;
+import io.gridshed.settlement.results.EventManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.gridshed.cli.results;
 
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,16 +1,16 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.results.EventManifest.RegionReference;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.results.RowChange;
+import io.gridshed.settlement.results.EventManifest.RegionReference;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.results.RowChange;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -8,7 +8,7 @@ import io.gridshed.cli.common.ClusterAccess;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.deployment.LocalDeployment;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.runner.RunResult;

@@ -1,7 +1,7 @@
 package io.gridshed.cli.simulate;
 
 import com.google.common.base.Throwables;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.simulator.capacity.CapacityExperiment;
 import io.gridshed.simulator.capacity.CapacityParameters;
 import java.io.PrintWriter;

@@ -4,7 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import com.google.common.base.Stopwatch;
 import io.gridshed.cli.common.ExitStatus;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.simulator.deterministic.Simulation;
 import io.gridshed.simulator.deterministic.SimulationResult;
 import io.gridshed.simulator.deterministic.SimulationSummary;

@@ -7,10 +7,10 @@ import static org.awaitility.Awaitility.await;
 import io.gridshed.archive.DirectoryStore;
 import io.gridshed.archive.LogRestorer;
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.cell.control.ControlStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.node.LogKind;
@@ -215,7 +215,7 @@ class InterruptedRestoreTest {
     private Outcome readOutcome(String messages) throws IOException {
         var logs = new ClusterArchive(store, cluster.readConfig(), cluster.getSecrets());
         try (var staging = new StagingDirectory(directory.resolve("staging"))) {
-            var state = new RegionStateMachine();
+            var state = new CellStateMachine();
             logs.openRestorer("north", LogKind.CONTROL)
                     .replayArchive(new ControlStateMachine(state, staging.createStorage()), staging.createDirectory());
             boolean hasReading = staging.callWithReadings(INTERVAL_S, readings -> {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.archive.FileArchive;
+import io.gridshed.cell.readings.OldReadings;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.region.readings.OldReadings;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import java.io.IOException;

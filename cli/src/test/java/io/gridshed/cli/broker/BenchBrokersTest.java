@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.collect.ObjectArrays;
 import io.gridshed.cli.Main;
 import io.gridshed.cli.bench.CpuSeries;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.report.Report;
 import java.io.IOException;
 import java.io.PrintWriter;

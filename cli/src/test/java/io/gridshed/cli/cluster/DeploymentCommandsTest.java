@@ -10,7 +10,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.dispatch.DispatchSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -4,9 +4,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import io.gridshed.cell.CellNode;
 import io.gridshed.center.CenterNode;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.region.RegionNode;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.LogKind;
@@ -62,7 +62,7 @@ class LeadershipTransferTest {
                 closer.register(context::close);
                 NodeContext started = node.site().equals(site) ? injectFault(context, serviceName) : context;
                 closer.register(
-                        node.site().equals("center") ? CenterNode.startNode(started) : RegionNode.startNode(started));
+                        node.site().equals("center") ? CenterNode.startNode(started) : CellNode.startNode(started));
             }
             await().atMost(TIMEOUT)
                     .until(() -> logGaugesByNodeId.values().stream()

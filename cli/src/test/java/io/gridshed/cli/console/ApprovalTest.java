@@ -8,7 +8,7 @@ import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;

@@ -4,9 +4,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Closer;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

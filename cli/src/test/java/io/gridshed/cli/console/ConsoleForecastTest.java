@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.Forecast;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.fleet.population.Population;
 import java.io.IOException;
 import java.nio.file.Files;

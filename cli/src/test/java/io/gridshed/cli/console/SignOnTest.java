@@ -12,7 +12,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodePort;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.SystemTimeSource;

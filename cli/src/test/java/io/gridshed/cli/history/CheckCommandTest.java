@@ -3,7 +3,7 @@ package io.gridshed.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.cli.Main;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.DeviceRow;

@@ -8,7 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
 import io.gridshed.cli.operator.InProcessCluster;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import io.gridshed.cli.operator.InProcessCluster;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.cell.control.CellControl;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.cli.Main;
-import io.gridshed.core.dispatch.DispatchSettings;
-import io.gridshed.core.dispatch.PartitionReader;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.region.control.RegionControl;
+import io.gridshed.dispatch.DispatchSettings;
+import io.gridshed.dispatch.PartitionReader;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
@@ -234,10 +234,10 @@ class BackupEndToEndTest {
 
     /** The gateway answers a device only after a read barrier. */
     private void checkGatewayHasNoBarrier(String region) throws IOException {
-        var state = new RegionStateMachine();
+        var state = new CellStateMachine();
         var observations = PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
         try (var context = NodeContext.openContext(cluster.directory, region + "-1");
-                var control = RegionControl.startControl(context, state, observations)) {
+                var control = CellControl.startControl(context, state, observations)) {
             assertThat(control.getLog().awaitReady()).succeedsWithin(InProcessCluster.TIMEOUT);
             assertThat(control.startReadBarrier())
                     .failsWithin(InProcessCluster.TIMEOUT)

@@ -8,16 +8,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
+import io.gridshed.cell.CellNode;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.core.time.TimeSource;
-import io.gridshed.region.RegionNode;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.NodeContext;
@@ -112,7 +112,7 @@ public final class InProcessCluster implements Closeable {
         nodes.put(site, closer);
         NodeContext context = NodeContext.openContext(bundle, site + "-1", timeSource);
         closer.register(context::close);
-        closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
+        closer.register(context.node().isCenter() ? CenterNode.startNode(context) : CellNode.startNode(context));
     }
 
     public void stopSite(String site) throws IOException {

@@ -1,6 +1,6 @@
 package io.gridshed.cli.operator;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 
 /** The clocks of a host whose wall clock is ahead by {@code offsetMillis}. */
 public record OffsetTimeSource(long offsetMillis) implements TimeSource {

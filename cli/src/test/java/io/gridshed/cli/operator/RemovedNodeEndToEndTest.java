@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.client.config.NodeConfig;
+import io.gridshed.server.cell.proto.GetRegionStatusRequest;
+import io.gridshed.server.cell.proto.RegionControlServiceGrpc;
 import io.gridshed.server.cluster.SecretGenerator;
-import io.gridshed.server.region.proto.GetRegionStatusRequest;
-import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.rpc.RpcChannels;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -6,15 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
+import io.gridshed.cell.CellNode;
 import io.gridshed.center.CenterNode;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.region.RegionNode;
+import io.gridshed.server.cell.proto.GetRegionStatusRequest;
+import io.gridshed.server.cell.proto.RegionControlServiceGrpc;
+import io.gridshed.server.cell.proto.RegionStatus;
 import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.region.proto.GetRegionStatusRequest;
-import io.gridshed.server.region.proto.RegionControlServiceGrpc;
-import io.gridshed.server.region.proto.RegionStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ class ReplacedNodeEndToEndTest {
             cluster.runForJson(
                     "cluster add-node north-2 --non-voter --site north --host 127.0.0.1 --base-port", findFreePorts());
             try (var context = NodeContext.openContext(cluster.directory, "north-2");
-                    var _ = RegionNode.startNode(context)) {
+                    var _ = CellNode.startNode(context)) {
                 Gauge isClockValid =
                         context.metrics().get("gridshed.region.clock.valid").gauge();
                 await().atMost(InProcessCluster.TIMEOUT)

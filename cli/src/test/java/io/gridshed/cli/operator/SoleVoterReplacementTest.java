@@ -6,10 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import io.gridshed.cell.CellNode;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.region.RegionNode;
 import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeRuntime;
@@ -83,7 +83,7 @@ class SoleVoterReplacementTest {
                 (_, method, arguments) -> method.getName().equals("haltNode")
                         ? haltCauses.add((Throwable) arguments[0])
                         : method.invoke(context.runtime(), arguments));
-        closer.register(RegionNode.startNode(new NodeContext(
+        closer.register(CellNode.startNode(new NodeContext(
                 context.liveConfig(),
                 context.node(),
                 context.secrets(),

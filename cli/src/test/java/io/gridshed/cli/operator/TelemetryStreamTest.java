@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.TelemetrySample;
+import io.gridshed.files.format.Mappers;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

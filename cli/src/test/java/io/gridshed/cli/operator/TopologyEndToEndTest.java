@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.cell.CellNode;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.Topology;
-import io.gridshed.region.RegionNode;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.node.NodeContext;
@@ -73,7 +73,7 @@ class TopologyEndToEndTest {
         cluster.runForJson("cluster add-node north-2 --site north --host 127.0.0.1 --base-port", findFreePorts());
         try (var context = NodeContext.openContext(cluster.directory, "north-2")) {
             cluster.directory.writeConfig(cluster.config);
-            try (var _ = RegionNode.startNode(context)) {
+            try (var _ = CellNode.startNode(context)) {
                 await().atMost(InProcessCluster.TIMEOUT)
                         .untilAsserted(() -> assertThat(InProcessCluster.runCurl(
                                                 cluster.directory.getSecrets(),

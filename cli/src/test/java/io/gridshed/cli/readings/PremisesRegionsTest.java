@@ -6,7 +6,7 @@ import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.client.readings.HomeSeries;
+import io.gridshed.files.readings.HomeSeries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.ByteSource;
 import com.google.common.io.Closer;
+import io.gridshed.cell.control.CellControl;
+import io.gridshed.cell.readings.CellReadings;
+import io.gridshed.cell.readings.ReadingsStorage;
+import io.gridshed.cell.results.ResultStore;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
 import io.gridshed.cli.common.ExitStatus;
@@ -17,28 +22,23 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.readings.ReadingFileReport;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.dispatch.DispatchSettings;
-import io.gridshed.core.dispatch.PartitionReader;
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.readings.LongRow;
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.dispatch.DispatchSettings;
+import io.gridshed.dispatch.PartitionReader;
+import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.PowerMeasurement;
+import io.gridshed.proto.dispatch.CapacityQuote;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.region.control.RegionControl;
-import io.gridshed.region.readings.ReadingsStorage;
-import io.gridshed.region.readings.RegionReadings;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.rpc.RpcServer;
+import io.gridshed.settlement.readings.LongRow;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.readings.ReadingSink;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,8 +77,8 @@ class ReadingsCommandTest {
     @TempDir
     static Path directory;
 
-    private static RegionControl control;
-    private static RegionReadings readings;
+    private static CellControl control;
+    private static CellReadings readings;
 
     private record Run(int exitStatus, String output) {}
 
@@ -91,12 +91,12 @@ class ReadingsCommandTest {
         NodeContext region = NodeContext.openContext(
                 cluster, config.getSiteNodes("north").getFirst().id());
         CLOSER.register(region::close);
-        var state = new RegionStateMachine();
+        var state = new CellStateMachine();
         var observations = PartitionReader.readWholeRegion(state, OBSERVATIONS, DispatchSettings.DEFAULT);
-        control = RegionControl.startControl(region, state, observations);
+        control = CellControl.startControl(region, state, observations);
         CLOSER.register(control::close);
         ResultStore results = ResultStore.openStore(region);
-        readings = RegionReadings.startReadings(
+        readings = CellReadings.startReadings(
                 region,
                 control,
                 observations,

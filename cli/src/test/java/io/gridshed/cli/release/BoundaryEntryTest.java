@@ -8,14 +8,14 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.gridshed.cell.control.ControlStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.region.control.ControlStateMachine;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.center.CenterEntry;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -73,8 +73,8 @@ class BoundaryEntryTest {
 
     @Test
     void controlReplicasAgree() throws IOException {
-        replayHistories("control", RegionStateMachine.createEntry(0).build(), () -> {
-            var region = new RegionStateMachine();
+        replayHistories("control", CellStateMachine.createEntry(0).build(), () -> {
+            var region = new CellStateMachine();
             return new Replica(new ControlStateMachine(region), region::captureSnapshot);
         });
     }

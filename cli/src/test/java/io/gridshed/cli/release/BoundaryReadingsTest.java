@@ -6,23 +6,23 @@ import com.github.luben.zstd.Zstd;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.gridshed.core.premises.PremisesGrid;
-import io.gridshed.core.readings.MeterRegister;
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.readings.ReadingMarkers;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.RegisterSet;
-import io.gridshed.core.readings.proto.ReadingsEntry;
-import io.gridshed.core.region.RegionInputs;
+import io.gridshed.cell.readings.ReadingsStateMachine;
+import io.gridshed.cell.readings.store.SegmentStore;
+import io.gridshed.cell.results.ResultStore;
+import io.gridshed.cellstate.CellInputs;
+import io.gridshed.proto.readings.ReadingsEntry;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.region.readings.ReadingsStateMachine;
-import io.gridshed.region.readings.store.SegmentStore;
-import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.store.RecordStorage;
+import io.gridshed.settlement.premises.PremisesGrid;
+import io.gridshed.settlement.readings.MeterRegister;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.readings.ReadingGrid;
+import io.gridshed.settlement.readings.ReadingMarkers;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -168,7 +168,7 @@ class BoundaryReadingsTest {
 
     private byte[] createChunk(ReadingGrid grid) {
         int intervalSeconds = selectValue(grid.getIntervalSeconds(), 1, 60, 3600);
-        long startMillis = selectValue(START_MILLIS, 0L, START_MILLIS + 1000, RegionInputs.MAX_TIME_MILLIS);
+        long startMillis = selectValue(START_MILLIS, 0L, START_MILLIS + 1000, CellInputs.MAX_TIME_MILLIS);
         var chunk = new ReadingChunk.Builder(intervalSeconds);
         for (int offset = 0; offset < 3; offset++) {
             chunk.tryAdd(

@@ -9,8 +9,8 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RegionInputs;
+import io.gridshed.cellstate.CellInputs;
+import io.gridshed.registry.format.Bitmaps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,7 +28,7 @@ final class BoundaryValues {
             1L << 31,
             (long) Integer.MAX_VALUE,
             (long) Integer.MIN_VALUE,
-            RegionInputs.MAX_TIME_MILLIS,
+            CellInputs.MAX_TIME_MILLIS,
             Long.MAX_VALUE,
             Long.MIN_VALUE);
     private static final List<Double> FRACTIONS =

@@ -14,7 +14,7 @@ import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.RegionConfig;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.SystemTimeSource;

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.cli.operator.InProcessCluster.Output;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

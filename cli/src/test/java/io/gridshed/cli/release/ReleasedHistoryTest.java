@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
+import io.gridshed.cell.control.ControlStateMachine;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.region.control.ControlStateMachine;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.LogMigrations;
@@ -95,7 +95,7 @@ class ReleasedHistoryTest {
                             .flatMap(SnapshotDigest::normalizeMessage)
                             .toList());
         }
-        var region = new RegionStateMachine();
+        var region = new CellStateMachine();
         return new Replica(
                 LogMigrations.wrapStateMachine(LogKind.CONTROL, new ControlStateMachine(region), directory, 60),
                 () -> region.captureSnapshot()

@@ -1,6 +1,6 @@
 package io.gridshed.cli.release;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -8,16 +8,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import io.gridshed.core.center.proto.Decision;
-import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.proto.ColumnPage;
-import io.gridshed.core.region.proto.ScopeRecord;
-import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.region.proto.StoredEvent;
-import io.gridshed.core.store.TableId;
-import io.gridshed.core.store.proto.KeyValue;
+import io.gridshed.proto.cell.ColumnPage;
+import io.gridshed.proto.cell.ScopeRecord;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.proto.cell.StoredEvent;
+import io.gridshed.proto.center.Decision;
+import io.gridshed.proto.center.EventRecord;
+import io.gridshed.proto.center.SnapshotRecord;
+import io.gridshed.proto.store.KeyValue;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.store.TableId;
 import io.gridshed.server.store.RecordStorage;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.cli.operator.InProcessCluster.Output;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,29 +2,29 @@ package io.gridshed.cli.results;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.AdvanceTimeEntry;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EnrollDevices;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.core.results.ResultSettings;
-import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.cell.readings.store.LoggedBatch;
+import io.gridshed.cell.readings.store.SegmentStore;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.proto.cell.AdvanceTimeEntry;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EnrollDevices;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.cell.SetEpoch;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.region.readings.store.LoggedBatch;
-import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingGrid;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.readings.ReadingSource;
+import io.gridshed.settlement.results.ResultSettings;
+import io.gridshed.settlement.verification.IntervalRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,7 +55,7 @@ final class FeederRegion implements ReadOnlyControlPlane, ReadingSource, Closeab
     private static final IntervalRange STORED_INTERVALS = new IntervalRange(-48, 96);
     private static final List<Integer> DAYS_AGO = List.of(14, 11, 10, 9, 8, 7, 4, 3, 2, 1, 0);
 
-    private final RegionStateMachine state = new RegionStateMachine();
+    private final CellStateMachine state = new CellStateMachine();
     private final SegmentStore store;
     private volatile Instant now = START;
 
@@ -103,7 +103,7 @@ final class FeederRegion implements ReadOnlyControlPlane, ReadingSource, Closeab
     }
 
     @Override
-    public RegionState getState() {
+    public CellState getState() {
         return state;
     }
 
@@ -171,7 +171,7 @@ final class FeederRegion implements ReadOnlyControlPlane, ReadingSource, Closeab
     }
 
     private ControlEntry.Builder createEntry() {
-        return RegionStateMachine.createEntry(now.toEpochMilli());
+        return CellStateMachine.createEntry(now.toEpochMilli());
     }
 
     private void applyEntry(ControlEntry.Builder entry) {

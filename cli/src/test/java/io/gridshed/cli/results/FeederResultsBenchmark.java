@@ -1,23 +1,22 @@
 package io.gridshed.cli.results;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
+import io.gridshed.cell.results.CellResults;
+import io.gridshed.cell.results.ResultStore;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.results.VersionLog;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.results.proto.EventVersionEntry;
-import io.gridshed.core.results.proto.EventVersionSnapshot;
-import io.gridshed.core.results.proto.ResultEntryOutcome;
-import io.gridshed.region.results.RegionResults;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.proto.results.EventVersionEntry;
+import io.gridshed.proto.results.EventVersionSnapshot;
+import io.gridshed.proto.results.ResultEntryOutcome;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.ReplicatedLog;
@@ -28,8 +27,9 @@ import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.rpc.RpcServer;
+import io.gridshed.settlement.results.ResultTotals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -158,7 +158,7 @@ final class FeederResultsBenchmark {
             return listedCount == eventCount;
         });
         ResultTotals totals = ResultTotals.sumTotals(chains.streamNewestVersions("")
-                .map(entry -> RegionResultsClient.parseManifest(entry.getRegionalManifests(0))
+                .map(entry -> CellResultsClient.parseManifest(entry.getRegionalManifests(0))
                         .manifest()
                         .totals())
                 .toList());
@@ -187,7 +187,7 @@ final class FeederResultsBenchmark {
     static Voter startVoter(NodeContext context, FeederRegion region, Closer closer) throws IOException {
         ResultStore store = ResultStore.openStore(context);
         ReplicatedLog log = startLog(context, LogKind.READINGS, new ResultsOnlyStateMachine(store), closer);
-        RegionResults results = RegionResults.startResults(context, region, region, /* premises= */ null, log, store);
+        CellResults results = CellResults.startResults(context, region, region, /* premises= */ null, log, store);
         closer.register(results::close);
         RpcServer server = RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()));
         closer.register(server::close);

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import io.gridshed.cellstate.selection.SurveyCells;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.selection.SurveyCells;
-import io.gridshed.core.verification.MeterSource;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.MeterSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

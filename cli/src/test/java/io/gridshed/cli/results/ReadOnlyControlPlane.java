@@ -1,11 +1,11 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.core.forecast.proto.TimeSeries;
-import io.gridshed.core.region.proto.ConfirmationsEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.PresenceEntry;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.region.control.ControlPlane;
+import io.gridshed.cell.control.ControlPlane;
+import io.gridshed.proto.cell.ConfirmationsEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.PresenceEntry;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.forecast.TimeSeries;
 import java.util.concurrent.CompletableFuture;
 
 /** The control plane of a leader with a valid clock, for a verifier, which only reads it. */

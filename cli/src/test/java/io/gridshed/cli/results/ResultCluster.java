@@ -5,12 +5,14 @@ import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
+import io.gridshed.cell.results.CellResults;
+import io.gridshed.cell.results.ResultStore;
 import io.gridshed.center.ReplicaVersionLog;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.requests.AuditService;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.results.VersionLog;
-import io.gridshed.center.service.AuditService;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
@@ -24,13 +26,9 @@ import io.gridshed.client.operator.Scope;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.results.proto.EventVersionEntry;
-import io.gridshed.core.results.proto.ResultEntryOutcome;
-import io.gridshed.region.results.RegionResults;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.proto.results.EventVersionEntry;
+import io.gridshed.proto.results.ResultEntryOutcome;
+import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.cluster.ClusterLayout;
@@ -40,6 +38,8 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.rpc.RpcServer;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,12 +189,12 @@ final class ResultCluster implements AutoCloseable {
         closersByRegion.put(name, regionCloser);
         SimulatedRegion region = new SimulatedRegion(name, ResultStore.openStore(context));
         regions.add(region);
-        RegionResults results = RegionResults.startResults(context, region, region, region, region.log, region.store);
+        CellResults results = CellResults.startResults(context, region, region, region, region.log, region.store);
         regionCloser.register(results::close);
         regionCloser.register(
                 RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);
         regionCloser.register(
-                HttpServer.startServer(context, Map.of(), _ -> false, RegionResults.createRoutes(context))::close);
+                HttpServer.startServer(context, Map.of(), _ -> false, CellResults.createRoutes(context))::close);
     }
 
     private void startCenter(List<String> regionNames) {

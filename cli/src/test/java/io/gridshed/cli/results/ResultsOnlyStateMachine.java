@@ -1,9 +1,9 @@
 package io.gridshed.cli.results;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
-import io.gridshed.core.readings.proto.ReadingsEntry;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.cell.results.ResultStore;
+import io.gridshed.proto.readings.ReadingsEntry;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.cli.results.SimulatedRegion.Reading;
-import io.gridshed.core.results.ResultVersion;
+import io.gridshed.settlement.results.ResultVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

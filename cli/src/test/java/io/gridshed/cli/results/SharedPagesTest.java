@@ -7,14 +7,14 @@ import com.google.common.io.Closer;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.RegionalView;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.results.proto.VersionRequest;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.RegionalView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,7 +45,7 @@ class SharedPagesTest {
                 voters.add(FeederResultsBenchmark.startVoter(context, region, closer));
             }
             voters.forEach(voter -> voter.log().awaitReady().join());
-            RegionResultsClient client = RegionResultsClient.connectToRegion(contexts.getFirst(), "north");
+            CellResultsClient client = CellResultsClient.connectToRegion(contexts.getFirst(), "north");
             var request = VersionRequest.newBuilder().setEventId("E0").build();
 
             PublishedManifest<RegionalManifest> shared = client.requestVersion(request);

@@ -2,44 +2,44 @@ package io.gridshed.cli.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.dispatch.DispatchSettings;
-import io.gridshed.core.dispatch.SealPlanner;
-import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.dispatch.proto.StratumDesign;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.premises.PremisesSource;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.readings.ReadingsExpiredException;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.AdvanceTimeEntry;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EarlierResults;
-import io.gridshed.core.region.proto.EnrollDevices;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.FinishRebuild;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.region.proto.TimePeriod;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.proto.AddPart;
-import io.gridshed.core.results.proto.RegionResultEntry;
-import io.gridshed.core.verification.IntervalRange;
-import io.gridshed.core.verification.VerificationParameters;
-import io.gridshed.core.verification.Verifier;
+import io.gridshed.cell.readings.ReadingsStateMachine;
+import io.gridshed.cell.results.ResultStore;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.dispatch.DispatchSettings;
+import io.gridshed.dispatch.SealPlanner;
+import io.gridshed.proto.cell.AdvanceTimeEntry;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EarlierResults;
+import io.gridshed.proto.cell.EnrollDevices;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.FinishRebuild;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.cell.SetEpoch;
+import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.proto.cell.TimePeriod;
+import io.gridshed.proto.dispatch.EventDesign;
+import io.gridshed.proto.dispatch.StratumDesign;
+import io.gridshed.proto.results.AddPart;
+import io.gridshed.proto.results.RegionResultEntry;
 import io.gridshed.protocol.message.MeteringKind;
-import io.gridshed.region.readings.ReadingsStateMachine;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.replication.InMemoryLog;
+import io.gridshed.settlement.premises.PremisesSource;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.readings.ReadingSource;
+import io.gridshed.settlement.readings.ReadingsExpiredException;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.verification.IntervalRange;
+import io.gridshed.settlement.verification.VerificationParameters;
+import io.gridshed.settlement.verification.Verifier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -119,7 +119,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
 
     int stratumCell;
 
-    private final RegionStateMachine state = new RegionStateMachine();
+    private final CellStateMachine state = new CellStateMachine();
     private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
     volatile boolean isClockConfirmed = true;
     private volatile long nowMillis = START.toEpochMilli();
@@ -180,7 +180,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     }
 
     void addDevices(String eventId, List<Integer> deviceIndexes) {
-        RegionEvent event = state.findEvent(eventId).orElseThrow();
+        CellEvent event = state.findEvent(eventId).orElseThrow();
         RoundEntry.Builder round = RoundEntry.newBuilder()
                 .setEventId(eventId)
                 .setEventRevision(1)
@@ -377,7 +377,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     }
 
     @Override
-    public RegionState getState() {
+    public CellState getState() {
         return state;
     }
 
@@ -398,7 +398,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     }
 
     private void applyEntry(Consumer<ControlEntry.Builder> setContent) {
-        ControlEntry.Builder entry = RegionStateMachine.createEntry(nowMillis);
+        ControlEntry.Builder entry = CellStateMachine.createEntry(nowMillis);
         setContent.accept(entry);
         ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
         assertThat(result.getRejection()).as(result.getDetail()).isEqualTo(Rejection.REJECTION_NONE);

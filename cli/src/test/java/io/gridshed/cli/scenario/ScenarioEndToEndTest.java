@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
 import io.gridshed.cli.Main;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.history.HistoryFile;

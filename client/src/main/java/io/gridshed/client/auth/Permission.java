@@ -1,6 +1,6 @@
 package io.gridshed.client.auth;
 
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import java.util.Arrays;
 import java.util.List;
 

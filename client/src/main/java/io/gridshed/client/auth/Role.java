@@ -2,7 +2,7 @@ package io.gridshed.client.auth;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 
 /** A set of permissions. A token names only its role, so a change here applies to the tokens already issued. */
 public enum Role {

@@ -1,6 +1,6 @@
 package io.gridshed.client.auth;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.gridshed.client.config;
 
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

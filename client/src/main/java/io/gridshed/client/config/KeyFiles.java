@@ -2,7 +2,7 @@ package io.gridshed.client.config;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.credential.Secret;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.gridshed.client.feed;
 
 import com.google.common.net.InetAddresses;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.net.URI;
 import java.net.URISyntaxException;
 

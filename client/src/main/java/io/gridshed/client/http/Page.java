@@ -1,7 +1,7 @@
 package io.gridshed.client.http;
 
 import com.fasterxml.jackson.databind.JavaType;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

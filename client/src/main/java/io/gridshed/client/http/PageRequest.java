@@ -1,6 +1,6 @@
 package io.gridshed.client.http;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;

@@ -1,6 +1,6 @@
 package io.gridshed.client.http;
 
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 
 /** The kinds of error that the operator API reports, each with its HTTP status code. */
 public enum ProblemType {

@@ -1,8 +1,8 @@
 package io.gridshed.client.markets;
 
 import com.google.common.collect.ImmutableList;
-import io.gridshed.core.format.EnumNames;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.registry.format.EnumNames;
+import io.gridshed.settlement.verification.BaselineMethod;
 
 /** A wholesale market, with the rules by which it measures a resource. */
 public enum Market {

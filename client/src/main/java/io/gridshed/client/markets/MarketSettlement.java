@@ -1,6 +1,6 @@
 package io.gridshed.client.markets;
 
-import io.gridshed.core.results.SummedLoad;
+import io.gridshed.settlement.results.SummedLoad;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;

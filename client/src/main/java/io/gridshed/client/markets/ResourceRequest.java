@@ -1,6 +1,6 @@
 package io.gridshed.client.markets;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package io.gridshed.client.operator;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.gridshed.files.format.Checks;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

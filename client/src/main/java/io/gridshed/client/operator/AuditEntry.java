@@ -1,9 +1,9 @@
 package io.gridshed.client.operator;
 
+import io.gridshed.centerstate.AuditLog;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
-import io.gridshed.core.center.AuditLog;
-import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.proto.center.AuditRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The regions as one center node sees them, at most a few seconds old. */
 public record ClusterHealth(String nodeId, @Nullable String centerLeaderId, List<Region> regions) {
-    public enum RegionState {
+    public enum CellState {
         READY,
         /** Cut off from the center, or without a quorum. */
         UNREACHABLE,
@@ -32,7 +32,7 @@ public record ClusterHealth(String nodeId, @Nullable String centerLeaderId, List
     public record Region(
             String region,
             ZoneId timeZone,
-            RegionState state,
+            CellState state,
             @Nullable String detail,
             @Nullable Instant lastContact,
             @Nullable Long epoch,

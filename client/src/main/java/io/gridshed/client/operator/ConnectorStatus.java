@@ -1,6 +1,6 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.registry.device.ExpiryEnforcer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.gridshed.client.operator;
 
+import io.gridshed.files.format.Checks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

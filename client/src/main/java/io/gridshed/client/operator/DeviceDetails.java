@@ -2,9 +2,9 @@ package io.gridshed.client.operator;
 
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
-import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.registry.device.ExpiryEnforcer;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.core.dispatch.proto.DispatchAlarm;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.proto.dispatch.DispatchAlarm;
+import io.gridshed.proto.dispatch.RoundMeasurement;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,7 +1,8 @@
 package io.gridshed.client.operator;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import io.gridshed.core.center.EventTable;
+import io.gridshed.centerstate.EventTable;
+import io.gridshed.files.format.Checks;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.gridshed.core.dispatch.RoundSchedule;
+import io.gridshed.dispatch.RoundSchedule;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.gridshed.files.format.Checks;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;

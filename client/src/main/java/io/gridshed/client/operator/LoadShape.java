@@ -1,6 +1,7 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.core.region.Precooling;
+import io.gridshed.cellstate.Precooling;
+import io.gridshed.files.format.Checks;
 import org.jspecify.annotations.Nullable;
 
 /**

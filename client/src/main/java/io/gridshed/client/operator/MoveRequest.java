@@ -1,6 +1,7 @@
 package io.gridshed.client.operator;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.gridshed.files.format.Checks;
 import java.util.List;
 
 /**

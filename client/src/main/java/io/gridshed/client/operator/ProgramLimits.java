@@ -1,5 +1,6 @@
 package io.gridshed.client.operator;
 
+import io.gridshed.files.format.Checks;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.files.csv.ColumnMapping;
 
 /** A column mapping that imports can name. */
 public record SavedMapping(String name, ColumnMapping mapping) {}

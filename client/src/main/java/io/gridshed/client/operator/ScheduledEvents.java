@@ -2,7 +2,7 @@ package io.gridshed.client.operator;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 
 /** What a rebuild does with the region's share of the events that its restore has not cancelled. */
 public enum ScheduledEvents {

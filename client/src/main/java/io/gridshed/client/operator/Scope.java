@@ -1,5 +1,6 @@
 package io.gridshed.client.operator;
 
+import io.gridshed.files.format.Checks;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import java.util.Objects;

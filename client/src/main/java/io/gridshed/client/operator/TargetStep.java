@@ -1,6 +1,7 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.core.region.EventSteps;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.files.format.Checks;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;

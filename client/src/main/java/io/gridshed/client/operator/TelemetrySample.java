@@ -1,6 +1,6 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

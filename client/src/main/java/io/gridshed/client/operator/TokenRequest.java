@@ -1,6 +1,7 @@
 package io.gridshed.client.operator;
 
 import io.gridshed.client.auth.Role;
+import io.gridshed.files.format.Checks;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

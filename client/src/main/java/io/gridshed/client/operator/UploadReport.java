@@ -1,6 +1,6 @@
 package io.gridshed.client.operator;
 
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;

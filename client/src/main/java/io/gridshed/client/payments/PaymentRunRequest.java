@@ -1,6 +1,6 @@
 package io.gridshed.client.payments;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

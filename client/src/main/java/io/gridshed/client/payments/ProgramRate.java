@@ -1,8 +1,8 @@
 package io.gridshed.client.payments;
 
 import com.google.common.base.Strings;
-import io.gridshed.client.operator.Checks;
-import io.gridshed.core.verification.MeterSource;
+import io.gridshed.files.format.Checks;
+import io.gridshed.settlement.verification.MeterSource;
 import java.math.BigDecimal;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

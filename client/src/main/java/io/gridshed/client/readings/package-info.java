@@ -1,4 +1,4 @@
-/** The operator API for importing and correcting readings. */
+/** The reports of reading imports. */
 @NullMarked
 package io.gridshed.client.readings;
 

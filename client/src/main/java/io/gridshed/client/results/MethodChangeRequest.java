@@ -1,7 +1,7 @@
 package io.gridshed.client.results;
 
 import com.google.common.base.Strings;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

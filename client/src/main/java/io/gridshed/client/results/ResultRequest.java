@@ -1,9 +1,9 @@
 package io.gridshed.client.results;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 
 import com.google.common.base.CharMatcher;
-import io.gridshed.core.verification.SettlementMethod;
+import io.gridshed.settlement.verification.SettlementMethod;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

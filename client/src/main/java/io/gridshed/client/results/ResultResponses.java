@@ -1,13 +1,13 @@
 package io.gridshed.client.results;
 
-import io.gridshed.core.results.PublishedManifest;
-import io.gridshed.core.results.RegionalManifest;
-import io.gridshed.core.results.RegionalView;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.results.RowChange;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.ResultRow;
+import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalManifest;
+import io.gridshed.settlement.results.RegionalView;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.results.ResultVersion;
+import io.gridshed.settlement.results.RowChange;
+import io.gridshed.settlement.verification.DeviceReadings;
+import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
 
 /** The JSON responses of the result routes. Versions are oldest first, and rows are in order of device index. */

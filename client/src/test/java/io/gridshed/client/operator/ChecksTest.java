@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonMappingException;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,8 +2,8 @@ package io.gridshed.client.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.files.format.Mappers;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package io.gridshed.client.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.client.auth.Role;
-import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.proto.center.AuditRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package io.gridshed.connector.api;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
 
 /** Reads the {@code settings} of a connector. */
 public final class AdapterSettings {

@@ -1,7 +1,7 @@
 package io.gridshed.connector.api;
 
-import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.protocol.message.Action;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;

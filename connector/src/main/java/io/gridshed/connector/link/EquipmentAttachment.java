@@ -1,5 +1,6 @@
 package io.gridshed.connector.link;
 
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.CellUnavailableException;
 import io.gridshed.connector.api.DeviceListener;
@@ -7,8 +8,6 @@ import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
 import io.gridshed.connector.api.TimeBounds;
 import io.gridshed.connector.link.DirectiveState.SendPermit;
-import io.gridshed.core.readings.RegisterSet;
-import io.gridshed.core.region.ControlTiming;
 import io.gridshed.gateway.link.LinkCommands;
 import io.gridshed.gateway.link.SendFences;
 import io.gridshed.gateway.link.proto.CurrentState;
@@ -19,6 +18,7 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

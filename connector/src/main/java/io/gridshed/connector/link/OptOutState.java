@@ -1,6 +1,6 @@
 package io.gridshed.connector.link;
 
-import io.gridshed.core.region.OptOutReports;
+import io.gridshed.cellstate.OptOutReports;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.LinkStatus;
 

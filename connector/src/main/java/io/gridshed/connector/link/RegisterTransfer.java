@@ -1,7 +1,7 @@
 package io.gridshed.connector.link;
 
-import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.gateway.link.proto.DeviceResponse;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -4,11 +4,11 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.primitives.Ints;
 import io.gridshed.connector.api.AttachedDevice;
-import io.gridshed.core.readings.MeterRegister;
-import io.gridshed.core.readings.ReadingMarkers;
-import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.MeterRegister;
+import io.gridshed.settlement.readings.ReadingMarkers;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

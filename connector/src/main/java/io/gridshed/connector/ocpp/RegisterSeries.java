@@ -2,8 +2,8 @@ package io.gridshed.connector.ocpp;
 
 import static java.util.Comparator.comparingLong;
 
-import io.gridshed.core.readings.MeterRegister;
-import io.gridshed.core.readings.RegisterSet;
+import io.gridshed.settlement.readings.MeterRegister;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

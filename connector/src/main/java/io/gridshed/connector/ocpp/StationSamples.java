@@ -1,6 +1,6 @@
 package io.gridshed.connector.ocpp;
 
-import io.gridshed.core.readings.RegisterSet;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

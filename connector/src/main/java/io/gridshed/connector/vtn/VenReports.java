@@ -1,13 +1,13 @@
 package io.gridshed.connector.vtn;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.connector.api.CellUnavailableException;
 import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.server.openadr.Messages.Interval;

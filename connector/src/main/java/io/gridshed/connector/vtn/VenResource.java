@@ -1,9 +1,9 @@
 package io.gridshed.connector.vtn;
 
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
-import io.gridshed.core.region.ControlTiming;
 import io.gridshed.protocol.message.Action;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

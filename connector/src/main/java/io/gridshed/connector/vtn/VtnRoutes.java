@@ -1,6 +1,6 @@
 package io.gridshed.connector.vtn;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static io.gridshed.server.openadr.OpenAdrJson.BASE_PATH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -10,11 +10,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.connector.api.CellUnavailableException;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.http.LimitedHttpsPort;
 import io.gridshed.server.http.Problems;
 import io.gridshed.server.openadr.Forms;

@@ -1,8 +1,8 @@
 package io.gridshed.connector.api;
 
-import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

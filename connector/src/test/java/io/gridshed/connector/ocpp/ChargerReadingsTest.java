@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
 import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
-import io.gridshed.core.readings.MeterRegister;
-import io.gridshed.core.readings.ReadingMarkers;
-import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.MeterRegister;
+import io.gridshed.settlement.readings.ReadingMarkers;
+import io.gridshed.settlement.readings.RegisterSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCounter;
@@ -14,6 +13,7 @@ import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.FromDevice;
 import io.gridshed.protocol.session.NodeEndpoint;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.registry.device.DeviceRegistry;
 
 /** Verifies and answers the datagrams of one backlog worker. Only that worker's thread calls it. */
 final class CoapBacklogWorker implements DatagramPool.DatagramHandler {

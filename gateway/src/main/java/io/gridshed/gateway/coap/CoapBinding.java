@@ -1,8 +1,6 @@
 package io.gridshed.gateway.coap;
 
 import com.google.common.base.Suppliers;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.ControlReplica;
@@ -23,6 +21,8 @@ import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.DatagramHeader.Kind;
 import io.gridshed.protocol.session.DeviceKeySource;
 import io.gridshed.protocol.session.ProcessSecret;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -2,9 +2,7 @@ package io.gridshed.gateway.coap;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.DeviceLink;
@@ -30,6 +28,8 @@ import io.gridshed.protocol.session.ReleaseTokenIssuer;
 import io.gridshed.protocol.session.RequestHandle;
 import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -69,7 +69,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            RegionState state,
+            CellState state,
             ProcessSecret secret,
             DeviceKeySource keys,
             RandomGenerator random,

@@ -1,8 +1,8 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.gateway.shard.ObjectPool;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.registry.device.DeviceIdTable;
 import java.util.Objects;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;

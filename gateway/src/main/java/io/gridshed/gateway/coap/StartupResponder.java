@@ -1,6 +1,6 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.gateway.coap.StartupRequests.Recording;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.ControlReplica;
@@ -96,7 +96,7 @@ final class StartupResponder implements Worker {
     /** Each list is a stack, newest request on top, of a device index (high half) and a position in the recording. */
     private final class PendingAnswers {
         private final Recording recording;
-        private final RegionState state = control.getState();
+        private final CellState state = control.getState();
         private final LongArrayList released = new LongArrayList();
         private final LongArrayList curtailed = new LongArrayList();
         private final LongArrayList routine = new LongArrayList();

@@ -1,6 +1,6 @@
 package io.gridshed.gateway.digest;
 
-import io.gridshed.core.observation.NodeRanks;
+import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.protocol.message.NodeList;
 import java.util.List;
 import java.util.stream.IntStream;

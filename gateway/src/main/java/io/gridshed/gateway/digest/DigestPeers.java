@@ -1,11 +1,11 @@
 package io.gridshed.gateway.digest;
 
 import com.google.common.primitives.Ints;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.NodeRanks;
-import io.gridshed.core.observation.ObservationCodec;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.NodeRanks;
+import io.gridshed.dispatch.observation.ObservationCodec;
 import io.gridshed.gateway.proto.Digest;
+import io.gridshed.registry.time.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package io.gridshed.gateway.digest;
 
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.NodeRanks;
-import io.gridshed.core.observation.ObservationCodec;
-import io.gridshed.core.observation.proto.ObservationRows;
+import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.NodeRanks;
+import io.gridshed.dispatch.observation.ObservationCodec;
 import io.gridshed.gateway.proto.Digest;
+import io.gridshed.proto.observation.ObservationRows;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 

@@ -2,8 +2,6 @@ package io.gridshed.gateway.link;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.link.proto.ConnectorBatch;
 import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.LinkCommand;
@@ -15,6 +13,8 @@ import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredStateView;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.server.rpc.ConnectorIdentity;
 import java.time.Duration;
 import java.util.Queue;

@@ -1,11 +1,11 @@
 package io.gridshed.gateway.link;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.gateway.link.proto.LinkProfile;
 import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,18 +1,18 @@
 package io.gridshed.gateway.link;
 
 import com.google.common.base.Ascii;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.ShadowCursor;
-import io.gridshed.core.region.proto.VendorGroup;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.ShadowCursor;
+import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.PowerMeasurement;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.LinkStatus;
+import io.gridshed.proto.cell.VendorGroup;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,12 +23,12 @@ final class EquipmentStates {
 
     private record GroupSizes(long appliedIndex, Map<VendorGroup, Integer> sizesByGroup) {}
 
-    private final RegionState state;
+    private final CellState state;
     private final DeviceRegistry registry;
     private final DeviceObservations observations;
     private volatile GroupSizes groupSizes = new GroupSizes(0, new ConcurrentHashMap<>());
 
-    EquipmentStates(RegionState state, DeviceObservations observations) {
+    EquipmentStates(CellState state, DeviceObservations observations) {
         this.state = state;
         registry = state.getRegistry();
         this.observations = observations;
@@ -96,7 +96,7 @@ final class EquipmentStates {
                         .anyMatch(cohort -> cohort.devices().contains(deviceIndex))) {
             return Optional.empty();
         }
-        return state.findEvent(ramp.eventId()).map(RegionEvent::periods).stream()
+        return state.findEvent(ramp.eventId()).map(CellEvent::periods).stream()
                 .flatMap(periods -> periods.current().stream())
                 .filter(cohort -> cohort.devices().contains(deviceIndex))
                 .findFirst()

@@ -1,10 +1,6 @@
 package io.gridshed.gateway.link;
 
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.readings.RegisterSet;
-import io.gridshed.core.readings.RegisterStore;
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
@@ -18,6 +14,10 @@ import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.protocol.credential.Secret;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.settlement.readings.RegisterSet;
+import io.gridshed.settlement.readings.RegisterStore;
 import java.util.List;
 import java.util.Queue;
 import org.jctools.queues.MpscChunkedArrayQueue;
@@ -34,7 +34,7 @@ final class RequestHandler {
 
     private record DeferredRequest(ConnectorSession session, DeviceRequest request, BarrierWait barrier) {}
 
-    private final RegionState state;
+    private final CellState state;
     private final DeviceRegistry registry;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;

@@ -1,9 +1,9 @@
 package io.gridshed.gateway.link;
 
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
-import io.gridshed.core.device.ExpiryEnforcer;
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.registry.device.ExpiryEnforcer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

@@ -3,8 +3,6 @@ package io.gridshed.gateway.link;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
@@ -24,6 +22,8 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.payload.PayloadReader;
 import io.gridshed.protocol.wire.MalformedMessageException;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.device.ExpiryEnforcer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.mqtt;
 
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
@@ -17,6 +16,7 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.Uplink;
 import io.gridshed.protocol.payload.PayloadReader;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.gridshed.gateway.mqtt;
 
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.gateway.shard.DeviceIdentity;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;

@@ -1,8 +1,8 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.settlement.readings.ReadingSink;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 
 /**

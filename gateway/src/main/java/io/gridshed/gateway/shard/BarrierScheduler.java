@@ -1,6 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 

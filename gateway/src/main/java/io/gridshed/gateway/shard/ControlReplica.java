@@ -1,6 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * must not block either.
  */
 public interface ControlReplica {
-    RegionState getState();
+    CellState getState();
 
     /** Returns region time, which only slews while the clock is valid. It means nothing while {@link #isClockValid} is false. */
     long getRegionTimeMillis();

@@ -1,20 +1,20 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.mqtt.MqttBinding;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks passwords against this node's registry, which only a read barrier proves current. Thread-safe. */
 public final class DeviceAuthenticator {
-    private final RegionState state;
+    private final CellState state;
     private final DeviceRegistry registry;
     private final List<Secret> deviceSecrets;
 
-    public DeviceAuthenticator(RegionState state, List<Secret> deviceSecrets) {
+    public DeviceAuthenticator(CellState state, List<Secret> deviceSecrets) {
         this.state = state;
         registry = state.getRegistry();
         this.deviceSecrets = deviceSecrets;

@@ -1,8 +1,8 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.credential.Secret;
+import io.gridshed.registry.device.DeviceRegistry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

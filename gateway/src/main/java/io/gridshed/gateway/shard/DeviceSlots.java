@@ -1,6 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.observation.DenseSlots;
+import io.gridshed.dispatch.observation.DenseSlots;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Maps the devices of one shard to the slots that index its per-device arrays. */

@@ -1,7 +1,7 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.registry.time.TimeSource;
 
 /** The gateway's two clocks: monotonic time for timers and write deadlines, and region time for commands. Thread-safe. */
 public final class GatewayClock {

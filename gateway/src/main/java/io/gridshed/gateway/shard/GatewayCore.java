@@ -2,12 +2,12 @@ package io.gridshed.gateway.shard;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.core.region.RegionListener;
-import io.gridshed.core.region.ShadowTable;
+import io.gridshed.cellstate.CellListener;
+import io.gridshed.cellstate.ShadowTable;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.settlement.readings.ReadingSink;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -72,7 +72,7 @@ public final class GatewayCore {
                 dependencies.region());
         var core = new GatewayCore(settings, processorCount, dependencies);
         List<GatewayShard> shards = core.shards.workers();
-        dependencies.control().getState().addListener(new RegionListener() {
+        dependencies.control().getState().addListener(new CellListener() {
             @Override
             public void handleShadowChange(RoaringBitmap deviceIndexes) {
                 shards.forEach(shard -> shard.reportShadowChange(deviceIndexes));

@@ -1,9 +1,9 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.core.time.TimeSource;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.registry.time.TimeSource;
+import io.gridshed.settlement.readings.ReadingSink;
 import java.util.Map;
 
 /**

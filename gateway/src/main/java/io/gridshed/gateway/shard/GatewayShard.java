@@ -1,6 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.observation.DenseSlots;
+import io.gridshed.dispatch.observation.DenseSlots;
 import io.gridshed.gateway.shard.WeightedRoundRobin.TrafficClass;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.StatusView;

@@ -1,13 +1,13 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.observation.PowerMeasurement;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.ShadowTable;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.ShadowTable;
+import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.PowerMeasurement;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.StatusView;
+import io.gridshed.registry.device.DeviceRegistry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Consumer;
 
@@ -38,7 +38,7 @@ final class ObservationRecorder {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            RegionState state,
+            CellState state,
             DigestExchange digests,
             DeviceSlots slots,
             PushScheduler pushes) {

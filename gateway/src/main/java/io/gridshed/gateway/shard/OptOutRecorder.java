@@ -1,8 +1,8 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.ExpiryEnforcer;
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.protocol.message.StatusView;
+import io.gridshed.registry.device.ExpiryEnforcer;
 
 /** Withholds curtailments from the devices of one shard that report an opt-out, and submits it to the control log. */
 final class OptOutRecorder {
@@ -38,7 +38,7 @@ final class OptOutRecorder {
 
     /** An opt-out without a counter gives the device a new sequence number. A connector reports that only if the equipment has it. */
     private boolean mayPrecedeOptOut(int deviceIndex, StatusView status) {
-        RegionState state = control.getState();
+        CellState state = control.getState();
         return state.isOptedOutLocally(deviceIndex)
                 && state.getRegistry().getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
                 && status.isBehind(state.getShadows().getDesiredState(deviceIndex));

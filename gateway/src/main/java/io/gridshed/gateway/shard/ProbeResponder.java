@@ -1,6 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.time.TimerWheel;
+import io.gridshed.registry.time.TimerWheel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntConsumer;

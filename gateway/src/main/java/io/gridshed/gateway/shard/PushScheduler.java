@@ -1,11 +1,11 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.region.ShadowCursor;
-import io.gridshed.core.region.ShadowTable;
-import io.gridshed.core.time.TimerWheel;
+import io.gridshed.cellstate.ShadowCursor;
+import io.gridshed.cellstate.ShadowTable;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.gateway.shard.GatewaySettings.PushMode;
+import io.gridshed.registry.time.TimerWheel;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;

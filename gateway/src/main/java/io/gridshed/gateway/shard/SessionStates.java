@@ -1,9 +1,9 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.OptOutReports;
+import io.gridshed.cellstate.OptOutReports;
 import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncRequestView;
+import io.gridshed.registry.device.DeviceRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

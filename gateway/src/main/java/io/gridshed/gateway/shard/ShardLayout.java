@@ -1,6 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.observation.DenseSlots;
+import io.gridshed.dispatch.observation.DenseSlots;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 

@@ -1,10 +1,8 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.device.ExpiryEnforcer;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.ShadowCursor;
-import io.gridshed.core.region.ShadowTable;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.ShadowCursor;
+import io.gridshed.cellstate.ShadowTable;
 import io.gridshed.gateway.digest.DeviceNodeLists;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.protocol.coap.Coap;
@@ -16,6 +14,8 @@ import io.gridshed.protocol.message.SyncRequestView;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.device.ExpiryEnforcer;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -58,7 +58,7 @@ final class SyncResponder {
     private final NodeListPacer nodeListPacer;
     private final Grants grants;
     private final DeviceSlots slots;
-    private final RegionState regionState;
+    private final CellState regionState;
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
     private final SessionStates sessions;
@@ -83,7 +83,7 @@ final class SyncResponder {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            RegionState regionState,
+            CellState regionState,
             NodeLists nodeLists,
             Grants grants,
             DeviceSlots slots,

@@ -1,10 +1,10 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.RegionState;
-import io.gridshed.core.region.ShadowTable;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.cellstate.ShadowTable;
+import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.registry.device.DeviceRegistry;
 
 /** Finds the devices whose requests precede routine traffic, because their answers may end a curtailment. Thread-safe. */
 final class UnconfirmedCommands {
@@ -12,12 +12,12 @@ final class UnconfirmedCommands {
     private static final int OVERDUE_MILLIS = 30_000;
 
     private final GatewayClock clock;
-    private final RegionState state;
+    private final CellState state;
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
     private final DeviceObservations observations;
 
-    UnconfirmedCommands(GatewayClock clock, RegionState state, DeviceObservations observations) {
+    UnconfirmedCommands(GatewayClock clock, CellState state, DeviceObservations observations) {
         this.clock = clock;
         this.state = state;
         registry = state.getRegistry();

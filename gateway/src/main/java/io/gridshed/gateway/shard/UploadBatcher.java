@@ -1,10 +1,6 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.readings.MarkerFilter;
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -12,6 +8,10 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.settlement.readings.MarkerFilter;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingSink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -68,7 +68,7 @@ final class UploadBatcher {
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
-    private final RegionState regionState;
+    private final CellState regionState;
     private final DeviceRegistry registry;
     private final BacklogCreditAllocator credits;
     private final ReadingSink sink;
@@ -90,7 +90,7 @@ final class UploadBatcher {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            RegionState regionState,
+            CellState regionState,
             BacklogCreditAllocator credits,
             ReadingSink sink,
             DeviceSlots slots,

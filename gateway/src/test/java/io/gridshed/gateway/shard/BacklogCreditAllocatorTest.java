@@ -3,8 +3,8 @@ package io.gridshed.gateway.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.settlement.readings.ReadingSink;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

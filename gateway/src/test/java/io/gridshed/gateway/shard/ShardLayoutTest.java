@@ -2,7 +2,7 @@ package io.gridshed.gateway.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.observation.DenseSlots;
+import io.gridshed.dispatch.observation.DenseSlots;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;

@@ -3,7 +3,7 @@ package io.gridshed.server.auth;
 import io.gridshed.client.auth.Principal;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -4,7 +4,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.node.LogKind;

@@ -8,7 +8,7 @@ import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.credential.Secret;
 import io.gridshed.server.rpc.ConnectorIdentity;
 import java.io.IOException;

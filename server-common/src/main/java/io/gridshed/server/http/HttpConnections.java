@@ -1,8 +1,8 @@
 package io.gridshed.server.http;
 
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.server.node.ConnectionBudget;
 import io.javalin.http.Context;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.gridshed.server.http;
 
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.files.format.InvalidInputException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package io.gridshed.server.http;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.server.node.ConnectionBudget;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;

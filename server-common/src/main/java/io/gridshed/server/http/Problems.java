@@ -2,10 +2,10 @@ package io.gridshed.server.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.grpc.Status;

@@ -1,7 +1,7 @@
 package io.gridshed.server.log;
 
 import com.google.common.io.MoreFiles;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.auth.AuditRecorder;
 import io.gridshed.server.task.TaskRunner;

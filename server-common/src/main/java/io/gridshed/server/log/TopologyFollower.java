@@ -1,7 +1,7 @@
 package io.gridshed.server.log;
 
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.core.region.proto.TopologyRecord;
+import io.gridshed.proto.cell.TopologyRecord;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;

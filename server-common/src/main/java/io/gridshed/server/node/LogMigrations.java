@@ -1,11 +1,11 @@
 package io.gridshed.server.node;
 
-import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.migration.CenterMigration;
 import io.gridshed.migration.Checkpoints;
 import io.gridshed.migration.ControlMigration;
 import io.gridshed.migration.ReadingsMigration;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.settlement.readings.ReadingGrid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

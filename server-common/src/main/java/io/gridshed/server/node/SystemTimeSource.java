@@ -1,6 +1,6 @@
 package io.gridshed.server.node;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.SuspendAwareTicker;
 import java.time.Instant;
 import java.util.function.LongSupplier;

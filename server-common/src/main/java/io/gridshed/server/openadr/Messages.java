@@ -1,6 +1,6 @@
 package io.gridshed.server.openadr;
 
-import static io.gridshed.client.operator.Checks.checkInput;
+import static io.gridshed.files.format.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 

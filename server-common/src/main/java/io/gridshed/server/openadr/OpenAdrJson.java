@@ -9,9 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.format.Mappers;
 import java.time.Instant;
 
 /** OpenADR's JSON, whose keys are camelCase and in which an unknown key is ignored. */

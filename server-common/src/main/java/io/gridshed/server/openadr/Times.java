@@ -1,8 +1,8 @@
 package io.gridshed.server.openadr;
 
 import com.google.common.base.CharMatcher;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
+import io.gridshed.files.format.InvalidInputException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,7 +1,7 @@
 package io.gridshed.server.registry;
 
-import io.gridshed.client.csv.CsvWriter;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.server.registry.RegistryReader.EnrolledDevice;

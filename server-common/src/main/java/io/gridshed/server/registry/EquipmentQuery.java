@@ -2,10 +2,10 @@ package io.gridshed.server.registry;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import io.gridshed.core.device.VendorGroups;
-import io.gridshed.server.region.proto.GroupRecipients;
-import io.gridshed.server.region.proto.UnreleasedEquipment;
-import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import io.gridshed.registry.device.VendorGroups;
+import io.gridshed.server.cell.proto.GroupRecipients;
+import io.gridshed.server.cell.proto.UnreleasedEquipment;
+import io.gridshed.server.cell.proto.UnreleasedEquipmentRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package io.gridshed.server.registry;
 
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.LocalAuditRecord;
-import io.gridshed.server.region.proto.ListLocalActionsRequest;
-import io.gridshed.server.region.proto.ListLocalActionsResponse;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.proto.cell.LocalAuditRecord;
+import io.gridshed.server.cell.proto.ListLocalActionsRequest;
+import io.gridshed.server.cell.proto.ListLocalActionsResponse;
 import java.util.List;
 
 /** Cuts a region's audit log into responses of a bounded size. The devices of one record may exceed any message. */
@@ -13,7 +13,7 @@ public final class LocalActionPages {
 
     private LocalActionPages() {}
 
-    public static ListLocalActionsResponse readPage(RegionStateMachine state, ListLocalActionsRequest request) {
+    public static ListLocalActionsResponse readPage(CellStateMachine state, ListLocalActionsRequest request) {
         ListLocalActionsResponse.Builder page = ListLocalActionsResponse.newBuilder()
                 .setCellId(state.getHeader().getCellId())
                 .setDeviceOffset(request.getDeviceOffset());

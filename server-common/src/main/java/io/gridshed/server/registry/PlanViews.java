@@ -4,7 +4,7 @@ import static io.gridshed.server.registry.RegionViews.toMegawatts;
 import static io.gridshed.server.registry.RegionViews.toWatts;
 
 import io.gridshed.client.operator.Plan;
-import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.proto.plan.EventPlan;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
+import io.gridshed.cellstate.AssignmentChange;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.EventSteps;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.EventAlarm;
@@ -15,25 +18,22 @@ import io.gridshed.client.operator.ReboundMeasurement;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.center.proto.RestrictionRecord;
-import io.gridshed.core.device.ExpiryEnforcer;
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EventPhase;
-import io.gridshed.core.region.proto.EventScope;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EventPhase;
+import io.gridshed.proto.cell.EventScope;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Restriction;
+import io.gridshed.proto.cell.RestrictionKind;
+import io.gridshed.proto.center.RestrictionRecord;
+import io.gridshed.proto.dispatch.RoundMeasurement;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
-import io.gridshed.server.region.proto.DeviceCommand;
-import io.gridshed.server.region.proto.DeviceCurtailment;
-import io.gridshed.server.region.proto.RegionDeviceStatus;
-import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.registry.device.ExpiryEnforcer;
+import io.gridshed.registry.device.MeterRange;
+import io.gridshed.server.cell.proto.DeviceCommand;
+import io.gridshed.server.cell.proto.DeviceCurtailment;
+import io.gridshed.server.cell.proto.RegionDeviceStatus;
+import io.gridshed.server.cell.proto.RegionStatus;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ public final class RegionViews {
     }
 
     public static RegionEventStatus describeEvent(
-            String region, io.gridshed.server.region.proto.RegionEventStatus status) {
+            String region, io.gridshed.server.cell.proto.RegionEventStatus status) {
         EventSpec spec = status.getSpec();
         RoundMeasurement measurement = status.getLastRound().getMeasurement();
         // Rounds stop with the event, so the last one describes the present only while the event runs.
@@ -108,17 +108,17 @@ public final class RegionViews {
     }
 
     /** Returns the state of a cell that answers, taking it to be the registered one. */
-    public static ClusterHealth.RegionState classifyCell(RegionStatus status) {
+    public static ClusterHealth.CellState classifyCell(RegionStatus status) {
         if (status.getEpoch() == 0) {
-            return ClusterHealth.RegionState.STARTING;
+            return ClusterHealth.CellState.STARTING;
         }
-        return status.getIsRebuilding() ? ClusterHealth.RegionState.REBUILDING : ClusterHealth.RegionState.READY;
+        return status.getIsRebuilding() ? ClusterHealth.CellState.REBUILDING : ClusterHealth.CellState.READY;
     }
 
     /** @param cancelMillis 0 if the event had finished before its cancel arrived */
     public static EventState getState(EventSpec spec, long cancelMillis, long nowMillis) {
         EventSpec whole = EventSteps.getWholeSpec(spec);
-        long hardEndMillis = RegionEvent.computeScheduledHardEndMillis(whole);
+        long hardEndMillis = CellEvent.computeScheduledHardEndMillis(whole);
         if (spec.getIsCancelled() && (cancelMillis != 0 || nowMillis < hardEndMillis)) {
             return EventState.CANCELLED;
         }
@@ -309,7 +309,7 @@ public final class RegionViews {
                 AssignmentChange.formatCause(command.getCause()));
     }
 
-    private static RoundStatus describeRound(io.gridshed.server.region.proto.RoundStatus round) {
+    private static RoundStatus describeRound(io.gridshed.server.cell.proto.RoundStatus round) {
         return new RoundStatus(
                 round.getRoundNumber(),
                 Instant.ofEpochMilli(round.getTimeMillis()),

@@ -4,10 +4,10 @@ import static io.gridshed.server.registry.RegionViews.toMegawatts;
 
 import io.gridshed.client.operator.LoadReturn;
 import io.gridshed.client.operator.LoadShape;
-import io.gridshed.core.plan.proto.ReturnForecast;
-import io.gridshed.core.region.proto.ActionSettings;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.ReturnLimits;
+import io.gridshed.proto.cell.ActionSettings;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.ReturnLimits;
+import io.gridshed.proto.plan.ReturnForecast;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,8 +1,8 @@
 package io.gridshed.server.registry;
 
+import io.gridshed.cellstate.EventSteps;
 import io.gridshed.client.operator.TargetStep;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.proto.cell.EventStep;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;

@@ -2,7 +2,7 @@ package io.gridshed.server.registry;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.proto.cell.Restriction;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;

@@ -2,17 +2,17 @@ package io.gridshed.server.results;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.results.ResultPaths;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
-import io.gridshed.core.results.DeviceProof;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.results.proto.PageView;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
+import io.gridshed.settlement.results.DeviceProof;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -23,7 +23,7 @@ public final class RegionalResultRoutes {
 
     private static final int PRECEDING_VERSION = -1;
 
-    private final Function<String, RegionResultsClient> regionClients;
+    private final Function<String, CellResultsClient> regionClients;
 
     private final ListedHashes listedHashes;
     private final Auditor auditor;
@@ -42,14 +42,14 @@ public final class RegionalResultRoutes {
     }
 
     private RegionalResultRoutes(
-            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
+            Function<String, CellResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
         this.auditor = auditor;
         this.regionClients = regionClients;
         this.listedHashes = listedHashes;
     }
 
     public static List<Route> createRoutes(
-            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
+            Function<String, CellResultsClient> regionClients, ListedHashes listedHashes) {
         return createRoutes(regionClients, listedHashes, (_, _, requestVersion) -> {
             var _ = requestVersion.get();
         });
@@ -59,7 +59,7 @@ public final class RegionalResultRoutes {
      * @param regionClients returns a region's client, or throws if this node does not serve the region
      */
     public static List<Route> createRoutes(
-            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
+            Function<String, CellResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
         RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes, auditor);
         return List.of(
                 Route.defineRoute(
@@ -124,7 +124,7 @@ public final class RegionalResultRoutes {
     }
 
     private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
-        RegionResultsClient client = getClient(request);
+        CellResultsClient client = getClient(request);
         ResultRequest body = request.readJson(ResultRequest.class);
         auditor.runRequest(
                 request,
@@ -174,7 +174,7 @@ public final class RegionalResultRoutes {
         return listedHashes.findHash(getEventId(request), request.getPathParameter("region"), getVersion(request));
     }
 
-    private RegionResultsClient getClient(Request request) {
+    private CellResultsClient getClient(Request request) {
         return regionClients.apply(request.getPathParameter("region"));
     }
 

@@ -1,7 +1,7 @@
 package io.gridshed.server.store;
 
 import com.google.common.io.MoreFiles;
-import io.gridshed.core.store.RecordStore;
+import io.gridshed.registry.store.RecordStore;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.gridshed.server.store;
 
-import io.gridshed.core.store.MemoryRecordStore;
-import io.gridshed.core.store.RecordStore;
+import io.gridshed.registry.store.MemoryRecordStore;
+import io.gridshed.registry.store.RecordStore;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;

@@ -18,7 +18,7 @@ public interface RecordDatabase extends AutoCloseable {
 
     byte @Nullable [] findValue(byte[] key);
 
-    /** See {@link io.gridshed.core.store.RecordStore#readRange}. */
+    /** See {@link io.gridshed.registry.store.RecordStore#readRange}. */
     Iterator<Map.Entry<byte[], byte[]>> readRange(byte[] startKey, byte[] endKey, boolean isDescending);
 
     /** @param changes an empty value deletes its key */

@@ -1,6 +1,6 @@
 package io.gridshed.server.store;
 
-import io.gridshed.core.store.RecordStore;
+import io.gridshed.registry.store.RecordStore;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;

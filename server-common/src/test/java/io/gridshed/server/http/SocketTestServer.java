@@ -7,7 +7,7 @@ import io.gridshed.client.auth.Principal;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodePort;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.cluster.ClusterInitializer;

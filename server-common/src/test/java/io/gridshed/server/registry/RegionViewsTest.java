@@ -3,9 +3,9 @@ package io.gridshed.server.registry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.client.operator.EventState;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.server.region.proto.RegionEventStatus;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.dispatch.RoundMeasurement;
+import io.gridshed.server.cell.proto.RegionEventStatus;
 import org.junit.jupiter.api.Test;
 
 class RegionViewsTest {

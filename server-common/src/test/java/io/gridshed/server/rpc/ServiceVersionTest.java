@@ -2,9 +2,9 @@ package io.gridshed.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.center.CenterState;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.server.cell.proto.RegionControlServiceGrpc;
 import io.gridshed.server.readings.proto.RegionReadingsServiceGrpc;
-import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,10 +3,10 @@ package io.gridshed.simulator.appliance;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkPresent;
 
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.registry.device.MeterRange;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
 import java.util.EnumMap;

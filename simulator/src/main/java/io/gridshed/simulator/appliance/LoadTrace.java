@@ -1,9 +1,9 @@
 package io.gridshed.simulator.appliance;
 
 import com.google.common.primitives.Doubles;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.readings.ReadingRows;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.files.readings.ReadingRows;
 import it.unimi.dsi.fastutil.longs.Long2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleSortedMap;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static io.gridshed.simulator.fleet.settings.SettingChecks.checkNonNegativ
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkPresent;
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.core.region.RegionInputs;
+import io.gridshed.cellstate.CellInputs;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.simulator.fleet.settings.Distribution;
 
@@ -26,7 +26,7 @@ public record MeteringClass(Double fraction, MeteringKind kind, int refreshS, Di
     public MeteringClass {
         checkFraction("fraction", checkPresent("fraction", fraction));
         kind = requireNonNullElse(kind, MeteringKind.METERED);
-        checkRange("refresh_s", refreshS, 0, RegionInputs.MAX_REFRESH_SECONDS);
+        checkRange("refresh_s", refreshS, 0, CellInputs.MAX_REFRESH_SECONDS);
         solarKw = requireNonNullElse(solarKw, NO_SOLAR);
         checkNonNegative("solar_kw", solarKw.getMinimum());
         checkArgument(

@@ -3,7 +3,7 @@ package io.gridshed.simulator.capacity;
 import static io.gridshed.simulator.capacity.ExperimentRun.CANCEL_COMMIT_SECONDS;
 import static io.gridshed.simulator.capacity.ExperimentRun.ROUND_COMMIT_SECONDS;
 
-import io.gridshed.client.operator.Checks;
+import io.gridshed.files.format.Checks;
 import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;

@@ -3,7 +3,7 @@ package io.gridshed.simulator.capacity;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.util.Map;
 
 /**

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.capacity;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;

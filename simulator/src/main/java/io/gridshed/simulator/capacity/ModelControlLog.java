@@ -2,25 +2,25 @@ package io.gridshed.simulator.capacity;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EnrollDevices;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.SetEpoch;
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.EnrollDevices;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.cell.SetEpoch;
+import io.gridshed.proto.dispatch.EventDesign;
+import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.time.TimeSource;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** One production state machine with one event at a time, which all nodes of the model read. */
 final class ModelControlLog {
-    final RegionStateMachine state = new RegionStateMachine();
+    final CellStateMachine state = new CellStateMachine();
     private final TimeSource timeSource;
     private EventSpec event = EventSpec.getDefaultInstance();
     private int eventCount;
@@ -75,7 +75,7 @@ final class ModelControlLog {
     }
 
     private void appendEntry(Consumer<ControlEntry.Builder> content) {
-        ControlEntry.Builder entry = RegionStateMachine.createEntry(timeSource.getEpochMillis());
+        ControlEntry.Builder entry = CellStateMachine.createEntry(timeSource.getEpochMillis());
         content.accept(entry);
         ControlResult result = state.applyEntry(state.getAppliedIndex() + 1, entry.build());
         checkState(result.getRejection() == Rejection.REJECTION_NONE, "An entry was rejected: %s", result);

@@ -2,9 +2,9 @@ package io.gridshed.simulator.capacity;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.core.observation.NodeRanks;
-import io.gridshed.core.region.RegionState;
+import io.gridshed.cellstate.CellState;
+import io.gridshed.dispatch.observation.NodeRanks;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.coap.StartupRequests;
 import io.gridshed.gateway.digest.DigestExchange;
@@ -109,7 +109,7 @@ final class ModelGateway implements ControlReplica {
     }
 
     @Override
-    public RegionState getState() {
+    public CellState getState() {
         return cell.log.state;
     }
 

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.capacity;
 
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.session.FromNode;
+import io.gridshed.settlement.readings.ReadingSink;
 
 /** The parts of a {@link ModelCell} that a test may replace or observe. */
 interface ModelHooks {

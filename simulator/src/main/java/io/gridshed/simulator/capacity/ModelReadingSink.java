@@ -1,7 +1,7 @@
 package io.gridshed.simulator.capacity;
 
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingSink;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;

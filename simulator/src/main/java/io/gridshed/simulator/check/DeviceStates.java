@@ -1,6 +1,6 @@
 package io.gridshed.simulator.check;
 
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /**
  * Checks a history against every {@link Promise}, reading each file once. Memory grows with the number of devices and
  * of their distinct commands, not with the number of rows. A malformed history throws {@link
- * io.gridshed.client.format.InvalidInputException}.
+ * io.gridshed.files.format.InvalidInputException}.
  */
 public final class HistoryChecker {
     private HistoryChecker() {}

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.check;
 
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.util.Map;
 import java.util.TreeMap;
 

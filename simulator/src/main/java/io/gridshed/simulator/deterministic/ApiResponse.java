@@ -3,11 +3,11 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.UploadReport;
+import io.gridshed.files.format.Mappers;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 

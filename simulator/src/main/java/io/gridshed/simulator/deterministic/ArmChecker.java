@@ -2,14 +2,14 @@ package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.results.EventParticipants;
-import io.gridshed.core.results.EventWindow;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.EventWindow;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.settlement.results.EventParticipants;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.simulator.deterministic.runtime.Invariant;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -27,7 +27,7 @@ final class ArmChecker {
 
     void checkEvents() {
         for (String region : SimulatedCluster.REGIONS) {
-            RegionStateMachine state = cluster.getCellState(region);
+            CellStateMachine state = cluster.getCellState(region);
             state.getEventHistory().listEvents(0, Long.MAX_VALUE).stream()
                     .filter(event ->
                             !event.isRunning() && !event.selectedDevices().isEmpty())
@@ -35,7 +35,7 @@ final class ArmChecker {
         }
     }
 
-    private void checkEvent(RegionEvent event, DeviceRegistry registry) {
+    private void checkEvent(CellEvent event, DeviceRegistry registry) {
         EventWindow window = EventWindow.computeWindow(event, SimulationParameters.READING_INTERVAL_SECONDS);
         var parameters = new VerificationParameters(
                 BaselineMethod.CONTROL_GROUP,

@@ -1,28 +1,28 @@
 package io.gridshed.simulator.deterministic;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
-import io.gridshed.core.observation.RegionObservations;
-import io.gridshed.core.readings.ReadingSink;
-import io.gridshed.core.readings.RegisterStore;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.cell.CellAdapters;
+import io.gridshed.cell.CellNode;
+import io.gridshed.cell.control.CapacityQuoter;
+import io.gridshed.cell.control.CellControl;
+import io.gridshed.cell.control.ControlPlane;
+import io.gridshed.cell.readings.ReadingsStateMachine;
+import io.gridshed.cell.readings.ReadingsStorage;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.dispatch.observation.CellObservations;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.shard.GatewayDependencies;
-import io.gridshed.region.RegionAdapters;
-import io.gridshed.region.RegionNode;
-import io.gridshed.region.control.CapacityQuoter;
-import io.gridshed.region.control.ControlPlane;
-import io.gridshed.region.control.RegionControl;
-import io.gridshed.region.readings.ReadingsStateMachine;
-import io.gridshed.region.readings.ReadingsStorage;
+import io.gridshed.proto.cell.ControlEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.settlement.readings.ReadingSink;
+import io.gridshed.settlement.readings.RegisterStore;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedLog;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
@@ -35,7 +35,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A cell node, whose sockets and segment store are simulated. */
-final class CellProgram extends NodeProgram implements RegionAdapters {
+final class CellProgram extends NodeProgram implements CellAdapters {
     private static final double PLANNER_PAUSE_PROBABILITY = 0.15;
 
     private final SimulationContext context;
@@ -45,7 +45,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     private @Nullable ControlPlane control;
     private @Nullable GatewayDependencies dependencies;
     private @Nullable GatewayDriver gateway;
-    private @Nullable RegionObservations observations;
+    private @Nullable CellObservations observations;
 
     CellProgram(
             SimulationContext context,
@@ -59,7 +59,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
         this.context = context;
 
         this.homeNetwork = homeNetwork;
-        routes = RegionNode.startSubsystems(cluster.createNodeContext(this), this, cluster.createCloser())
+        routes = CellNode.startSubsystems(cluster.createNodeContext(this), this, cluster.createCloser())
                 .routes();
     }
 
@@ -71,12 +71,12 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
         return requireNonNull(dependencies).digests();
     }
 
-    RegionObservations getObservations() {
+    CellObservations getObservations() {
         return requireNonNull(observations);
     }
 
-    RegionStateMachine getState() {
-        return (RegionStateMachine) getControl().getState();
+    CellStateMachine getState() {
+        return (CellStateMachine) getControl().getState();
     }
 
     ReadingsStateMachine getReadings() {
@@ -107,7 +107,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     /** Each round is appended after a delay, in which it can become stale. */
     @Override
     public CapacityQuoter startRounds(
-            NodeContext node, RegionControl control, RegionObservations observations, Closer closer) {
+            NodeContext node, CellControl control, CellObservations observations, Closer closer) {
         this.observations = observations;
         getMainLog()
                 .setProposalDelay(entry -> parseMessage(ControlEntry.parser(), entry, "The proposed entry")
@@ -115,7 +115,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
                         ? drawRoundDelayMicros()
                         : 0);
         if (!context.parameters().hasRandomRounds()) {
-            return RegionAdapters.super.startRounds(node, control, observations, closer);
+            return CellAdapters.super.startRounds(node, control, observations, closer);
         }
         var rounds = new RandomRounds(context.parameters(), process, control);
         process.repeatTask(rounds::startDueRound);
@@ -132,7 +132,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     @Override
     public ConnectorHub startGateway(
             NodeContext node,
-            RegionControl control,
+            CellControl control,
             DigestExchange digests,
             ReadingSink readingSink,
             RegisterStore registers,

@@ -3,7 +3,7 @@ package io.gridshed.simulator.deterministic;
 import io.gridshed.center.CenterNode;
 import io.gridshed.center.WallClockService;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.core.center.CenterState;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.deterministic.log.LogGroup;

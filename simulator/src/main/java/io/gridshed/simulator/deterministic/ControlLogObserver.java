@@ -1,18 +1,18 @@
 package io.gridshed.simulator.deterministic;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Rejection;
-import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.proto.cell.ControlEntry;
+import io.gridshed.proto.cell.ControlResult;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Rejection;
+import io.gridshed.proto.cell.RoundEntry;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.simulator.deterministic.model.OverrunModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
@@ -25,11 +25,11 @@ final class ControlLogObserver {
     private final String region;
     private final SimulationContext context;
     private final RunObserver observer;
-    private final Supplier<RegionStateMachine> getState;
+    private final Supplier<CellStateMachine> getState;
     private long presenceLogIndex;
 
     /** @param getState returns the replica that has just applied the entry */
-    ControlLogObserver(String region, SimulationContext context, Supplier<RegionStateMachine> getState) {
+    ControlLogObserver(String region, SimulationContext context, Supplier<CellStateMachine> getState) {
         this.getState = getState;
         this.region = region;
         this.context = context;
@@ -67,7 +67,7 @@ final class ControlLogObserver {
     }
 
     private void recordCommands(ControlEntry entry, long logIndex) {
-        RegionStateMachine state = getState.get();
+        CellStateMachine state = getState.get();
         OverrunModel overruns = context.model().overruns;
         for (int deviceIndex = 0; deviceIndex < state.getRegistry().getDeviceCount(); deviceIndex++) {
             DesiredState command = state.getShadows().getDesiredState(deviceIndex);

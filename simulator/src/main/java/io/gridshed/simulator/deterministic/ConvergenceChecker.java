@@ -2,15 +2,15 @@ package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.readings.proto.OutboxBatch;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.store.MemoryRecordStore;
+import io.gridshed.proto.readings.OutboxBatch;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.store.MemoryRecordStore;
 import io.gridshed.server.store.RecordStorage;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
@@ -98,7 +98,7 @@ record ConvergenceChecker(
 
     private Optional<String> findRegionWork(String region) {
         List<CellProgram> nodes = cluster.getCellPrograms(region);
-        RegionStateMachine state = nodes.getFirst().getState();
+        CellStateMachine state = nodes.getFirst().getState();
         long nowMillis = nodes.getFirst().getControl().getRegionTimeMillis();
         long mergedSequence = cluster.getCenter()
                 .getFirst()
@@ -118,7 +118,7 @@ record ConvergenceChecker(
                 .or(() -> describeUnless(!state.isWorkDue(nowMillis), "has not committed a renewal or an event's end"))
                 .or(() -> describeUnless(
                         state.getEvents().stream()
-                                .filter(RegionEvent::isRunning)
+                                .filter(CellEvent::isRunning)
                                 .allMatch(event ->
                                         event.controllerState().getTimeMillis() > nowMillis - MAX_ROUND_AGE_MILLIS),
                         "has a running event without a recent round"))
@@ -126,7 +126,7 @@ record ConvergenceChecker(
     }
 
     private Optional<String> findDeviceWork(SimulatedHome home) {
-        List<RegionStateMachine> owners = SimulatedCluster.REGIONS.stream()
+        List<CellStateMachine> owners = SimulatedCluster.REGIONS.stream()
                 .map(region -> cluster.getCellPrograms(region).getFirst().getState())
                 .filter(state -> isOwner(state.getRegistry(), home.deviceId))
                 .toList();
@@ -160,7 +160,7 @@ record ConvergenceChecker(
                 "has no redirect in region=" + region);
     }
 
-    private Optional<String> findShadowDifference(SimulatedHome home, RegionStateMachine owner) {
+    private Optional<String> findShadowDifference(SimulatedHome home, CellStateMachine owner) {
         int deviceIndex = owner.getRegistry().findDeviceIndex(home.deviceId);
         DesiredState desired = owner.getShadows().getDesiredState(deviceIndex);
         long nowMillis = context.getNowMicros() / 1000;

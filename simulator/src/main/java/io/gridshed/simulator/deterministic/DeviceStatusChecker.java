@@ -2,16 +2,16 @@ package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.cell.control.DeviceStatusReader;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.DeviceDetails.Phase;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.dispatch.PartitionReader;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.dispatch.PartitionReader;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.SequenceNumber;
-import io.gridshed.region.control.DeviceStatusReader;
+import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Invariant;
@@ -62,7 +62,7 @@ final class DeviceStatusChecker {
     }
 
     private void checkNode(String region, CellProgram node) {
-        RegionStateMachine state = node.getState();
+        CellStateMachine state = node.getState();
         var reader = new DeviceStatusReader(
                 state,
                 PartitionReader.readWholeRegion(

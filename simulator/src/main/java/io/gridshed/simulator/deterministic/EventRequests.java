@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Comparators;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.cellstate.CellEvent;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventRequest;
@@ -15,7 +15,7 @@ import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.model.Operation;
@@ -203,8 +203,8 @@ final class EventRequests extends RequestSource {
     void cancelRunningEvents() {
         SimulatedCluster.REGIONS.stream()
                 .flatMap(region -> cluster.getCellState(region).getEvents().stream())
-                .filter(RegionEvent::isOpen)
-                .map(RegionEvent::getEventId)
+                .filter(CellEvent::isOpen)
+                .map(CellEvent::getEventId)
                 .distinct()
                 .forEach(eventId -> cancelEvent(eventId, CENTER, CancelRequest.DEFAULT));
     }

@@ -1,17 +1,17 @@
 package io.gridshed.simulator.deterministic;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.EventRevision;
-import io.gridshed.core.region.EventRound;
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.cellstate.AssignmentChange;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.EventRevision;
+import io.gridshed.cellstate.EventRound;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.files.format.Mappers;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingQuery;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
@@ -50,8 +50,8 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     }
 
     void recordRounds(String region) {
-        RegionStateMachine state = cluster.getCellState(region);
-        for (RegionEvent event : state.getEventHistory().listEvents(0, Long.MAX_VALUE)) {
+        CellStateMachine state = cluster.getCellState(region);
+        for (CellEvent event : state.getEventHistory().listEvents(0, Long.MAX_VALUE)) {
             checkRevisions(region, event);
             for (EventRound round : event.rounds()) {
                 AssignmentChange change = round.change();
@@ -139,7 +139,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     }
 
     /** An event that has reached its end takes no later one, which would curtail its devices again. */
-    private void checkRevisions(String region, RegionEvent event) {
+    private void checkRevisions(String region, CellEvent event) {
         for (int index = 1; index < event.revisions().size(); index++) {
             long endMillis = EventSteps.getWholeSpec(
                             event.revisions().get(index - 1).spec())
@@ -207,7 +207,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                         new ResultRecord(nowMicros, nowMicros, versionId, ALL_READINGS, 1, "", null, 0, window));
     }
 
-    private static List<String> listDeviceIds(RegionStateMachine state, RoaringBitmap devices) {
+    private static List<String> listDeviceIds(CellStateMachine state, RoaringBitmap devices) {
         return devices.stream().mapToObj(state.getRegistry()::getDeviceId).toList();
     }
 }

@@ -1,9 +1,8 @@
 package io.gridshed.simulator.deterministic;
 
 import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.cellstate.CellListener;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.core.readings.RegisterStore;
-import io.gridshed.core.region.RegionListener;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.coap.StartupRequests;
 import io.gridshed.gateway.link.ConnectorHub;
@@ -15,6 +14,7 @@ import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.credential.Secret;
+import io.gridshed.settlement.readings.RegisterStore;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
@@ -65,7 +65,7 @@ final class GatewayDriver {
             runWorkers();
             return IDLE_POLL_INTERVAL_MICROS;
         });
-        dependencies.control().getState().addListener(new RegionListener() {
+        dependencies.control().getState().addListener(new CellListener() {
             @Override
             public void handleShadowChange(RoaringBitmap deviceIndexes) {
                 startPolling();

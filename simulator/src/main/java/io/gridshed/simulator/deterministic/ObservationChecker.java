@@ -3,12 +3,12 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.gridshed.core.observation.RegionObservations;
-import io.gridshed.core.observation.proto.ObservationAnswer;
-import io.gridshed.core.observation.proto.ObservationQuery;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.ShadowTable;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.ShadowTable;
+import io.gridshed.dispatch.observation.CellObservations;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.proto.observation.ObservationAnswer;
+import io.gridshed.proto.observation.ObservationQuery;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
@@ -66,8 +66,8 @@ record ObservationChecker(
     }
 
     private void checkQueries(CellProgram node) {
-        RegionStateMachine state = node.getState();
-        RegionObservations observations = node.getObservations();
+        CellStateMachine state = node.getState();
+        CellObservations observations = node.getObservations();
         long centerSequence = state.getHeader().getLastCenterSequence();
         RoaringBitmap owned = state.findOwnedDevices();
         List<ObservationAnswer> answers = observations
@@ -97,7 +97,7 @@ record ObservationChecker(
         checkConfirmations(state, observations, owned);
     }
 
-    private void checkConfirmations(RegionStateMachine state, RegionObservations observations, RoaringBitmap devices) {
+    private void checkConfirmations(CellStateMachine state, CellObservations observations, RoaringBitmap devices) {
         ShadowTable shadows = state.getShadows();
         Map<Integer, SequenceNumber> commands = Maps.toMap(
                 devices,

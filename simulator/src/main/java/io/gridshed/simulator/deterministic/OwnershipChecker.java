@@ -2,11 +2,11 @@ package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.device.OwnershipPeriods;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;

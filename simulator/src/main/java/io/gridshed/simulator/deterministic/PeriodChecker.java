@@ -4,13 +4,13 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.PeriodCohort;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.LogGap;
-import io.gridshed.core.results.EventWindow;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.cellstate.ControlTiming;
+import io.gridshed.cellstate.EventWindow;
+import io.gridshed.cellstate.PeriodCohort;
+import io.gridshed.proto.cell.LogGap;
+import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Invariant;
@@ -38,7 +38,7 @@ final class PeriodChecker {
 
     /** Samples the rest of each device in the region that owns it, until the run ends. */
     void startSampling() {
-        for (RegionStateMachine state : listStates()) {
+        for (CellStateMachine state : listStates()) {
             state.findOwnedDevices().stream()
                     .filter(deviceIndex -> !state.isNeverCommanded(deviceIndex))
                     .forEach((int deviceIndex) -> restMillisByDeviceId.merge(
@@ -81,9 +81,9 @@ final class PeriodChecker {
 
     private void checkContainment(SimulatedHome home, String eventId, Range<Long> curtailedMillis) {
         RangeSet<Long> periods = TreeRangeSet.create();
-        for (RegionStateMachine state : listStates()) {
+        for (CellStateMachine state : listStates()) {
             int deviceIndex = state.getRegistry().findDeviceIndex(home.deviceId);
-            RegionEvent event = state.findEvent(eventId).orElse(null);
+            CellEvent event = state.findEvent(eventId).orElse(null);
             if (event == null || deviceIndex == DeviceIdTable.NOT_FOUND) {
                 continue;
             }
@@ -106,15 +106,14 @@ final class PeriodChecker {
 
     /** A curtailment that began before a restored cell's gap is in its event's window during the outage, up to the archived end. */
     private void checkWindowAcrossRestore(SimulatedHome home, String eventId, Range<Long> curtailedMillis) {
-        for (RegionStateMachine state : listStates()) {
-            RegionEvent event = state.findEvent(eventId).orElse(null);
+        for (CellStateMachine state : listStates()) {
+            CellEvent event = state.findEvent(eventId).orElse(null);
             if (event == null) {
                 continue;
             }
             int deviceIndex = state.getRegistry().findDeviceIndex(home.deviceId);
             for (LogGap gap : state.getLogGaps()) {
-                RegionEvent archived =
-                        event.findAsOf(gap.getPrecedingLogIndex()).orElse(null);
+                CellEvent archived = event.findAsOf(gap.getPrecedingLogIndex()).orElse(null);
                 if (archived == null
                         || !archived.isRunning()
                         || !archived.assignedDevices().contains(deviceIndex)
@@ -153,7 +152,7 @@ final class PeriodChecker {
         }
     }
 
-    private List<RegionStateMachine> listStates() {
+    private List<CellStateMachine> listStates() {
         return SimulatedCluster.REGIONS.stream().map(cluster::getCellState).toList();
     }
 }

@@ -1,17 +1,17 @@
 package io.gridshed.simulator.deterministic;
 
 import com.google.protobuf.ByteString;
-import io.gridshed.core.dispatch.DispatchSettings;
-import io.gridshed.core.dispatch.RoundSchedule;
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.dispatch.proto.ControllerState;
-import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.region.control.CapacityQuoter;
-import io.gridshed.region.control.ControlPlane;
+import io.gridshed.cell.control.CapacityQuoter;
+import io.gridshed.cell.control.ControlPlane;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.dispatch.DispatchSettings;
+import io.gridshed.dispatch.RoundSchedule;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.dispatch.CapacityQuote;
+import io.gridshed.proto.dispatch.ControllerState;
+import io.gridshed.proto.dispatch.EventDesign;
+import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.util.Comparator;
@@ -58,14 +58,14 @@ final class RandomRounds implements CapacityQuoter {
         return POLL_INTERVAL_MICROS;
     }
 
-    private void startRound(RegionEvent event, long nowMillis) {
+    private void startRound(CellEvent event, long nowMillis) {
         isRoundInFlight = true;
         var _ = control.appendRound(createRandomRound(event, nowMillis))
                 .whenComplete((_, _) -> isRoundInFlight = false);
     }
 
     /** Ignores scope, exemptions, ownership and other events, all of which the state machine must check. */
-    private RoundEntry createRandomRound(RegionEvent event, long nowMillis) {
+    private RoundEntry createRandomRound(CellEvent event, long nowMillis) {
         RoundEntry.Builder round = RoundEntry.newBuilder()
                 .setEventId(event.getEventId())
                 .setEventRevision(event.getSpec().getRevision())

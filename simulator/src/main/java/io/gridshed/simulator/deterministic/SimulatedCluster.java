@@ -8,12 +8,12 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.gridshed.archive.ArchiveLimits;
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.BootstrapNodes;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
@@ -149,10 +149,10 @@ final class SimulatedCluster implements RpcNetwork {
     }
 
     /** Returns the state of the node of {@code region} that has applied the most entries. */
-    RegionStateMachine getCellState(String region) {
+    CellStateMachine getCellState(String region) {
         return Collections.max(
                 Lists.transform(getCellPrograms(region), CellProgram::getState),
-                Comparator.comparingLong(RegionStateMachine::getAppliedIndex));
+                Comparator.comparingLong(CellStateMachine::getAppliedIndex));
     }
 
     NodeContext createNodeContext(NodeProgram program) {

@@ -6,7 +6,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

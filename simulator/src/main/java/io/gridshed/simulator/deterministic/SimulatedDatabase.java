@@ -1,7 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.core.store.MemoryRecordStore;
-import io.gridshed.core.store.proto.KeyValue;
+import io.gridshed.proto.store.KeyValue;
+import io.gridshed.registry.store.MemoryRecordStore;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.server.store.DatabaseStorage;
 import io.gridshed.server.store.RecordDatabase;

@@ -8,7 +8,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.AgentSettings;
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.dispatch.DispatchSettings;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import java.time.Duration;

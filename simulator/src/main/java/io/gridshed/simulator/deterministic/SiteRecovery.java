@@ -3,21 +3,21 @@ package io.gridshed.simulator.deterministic;
 import com.google.common.collect.Lists;
 import io.gridshed.archive.LogArchive;
 import io.gridshed.archive.LogRestorer;
+import io.gridshed.cell.control.ControlStateMachine;
+import io.gridshed.cell.readings.ReadingsStateMachine;
+import io.gridshed.cell.results.ResultStore;
+import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.centerstate.CenterRecovery;
 import io.gridshed.client.operator.CenterFence;
 import io.gridshed.client.operator.Outcome;
-import io.gridshed.core.center.CenterRecovery;
-import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.store.MemoryRecordStore;
-import io.gridshed.region.control.ControlStateMachine;
-import io.gridshed.region.readings.ReadingsStateMachine;
-import io.gridshed.region.results.ResultStore;
+import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.registry.store.MemoryRecordStore;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
+import io.gridshed.settlement.readings.ReadingGrid;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedArchive;
@@ -86,7 +86,7 @@ final class SiteRecovery extends RequestSource {
     }
 
     private void restoreSites(String site) {
-        Map<String, RegionStateMachine> cells = new TreeMap<>();
+        Map<String, CellStateMachine> cells = new TreeMap<>();
         if (!site.equals(CENTER)) {
             cells.put(site, replaceCell(site));
         }
@@ -105,7 +105,7 @@ final class SiteRecovery extends RequestSource {
         }
     }
 
-    private void fenceCenter(List<String> remainingRegions, Map<String, RegionStateMachine> cells) {
+    private void fenceCenter(List<String> remainingRegions, Map<String, CellStateMachine> cells) {
         if (remainingRegions.isEmpty()) {
             restoreCenter(cells);
             return;
@@ -119,7 +119,7 @@ final class SiteRecovery extends RequestSource {
     }
 
     /** @param cells the states of the lost regions, and of the others that have answered so far */
-    private void restoreCenter(Map<String, RegionStateMachine> cells) {
+    private void restoreCenter(Map<String, CellStateMachine> cells) {
         if (cells.size() < SimulatedCluster.REGIONS.size()) {
             SimulatedCluster.REGIONS.stream()
                     .filter(region -> !cells.containsKey(region))
@@ -137,13 +137,13 @@ final class SiteRecovery extends RequestSource {
         lostSites.forEach(region -> rebuildCell(region, Coverage.CELL_RESTORED));
     }
 
-    private void readCell(String region, Consumer<RegionStateMachine> listener) {
+    private void readCell(String region, Consumer<CellStateMachine> listener) {
         CellProgram program = random.chooseItem(cluster.getCellPrograms(region));
         program.process.scheduleTask(0, () -> {
             var _ = program.getMainLog()
                     .readBarrier()
                     .thenRun(() -> program.process.scheduleTask(0, () -> {
-                        var copy = new RegionStateMachine();
+                        var copy = new CellStateMachine();
                         copy.restoreSnapshot(
                                 program.getState().captureSnapshot().iterator(),
                                 MemoryRecordStore.copyOf(program.getState().getRecordStore()));
@@ -152,7 +152,7 @@ final class SiteRecovery extends RequestSource {
         });
     }
 
-    private RegionStateMachine replaceCell(String region) {
+    private CellStateMachine replaceCell(String region) {
         boolean isCenterLost = lostSites.contains(CENTER);
         boolean discardsArchive = !isCenterLost && random.drawBoolean(0.2);
         long controlLossMicros = discardsArchive ? 0 : findUnarchivedMicros(region, LogKind.CONTROL);
@@ -160,7 +160,7 @@ final class SiteRecovery extends RequestSource {
         model.readings.addLoss(region, discardsArchive ? 0 : findUnarchivedMicros(region, LogKind.READINGS));
         var recorder = new FinalStateRecorder(context, cluster, homes);
         recorder.recordRounds(region);
-        var state = new RegionStateMachine();
+        var state = new CellStateMachine();
         var control = new ControlStateMachine(state, createStorage());
         ReadingsStateMachine readings = createReadings();
         LogRestorer controlArchive = openArchive(region, LogKind.CONTROL);

@@ -1,9 +1,9 @@
 package io.gridshed.simulator.history;
 
 import com.google.common.collect.ImmutableBiMap;
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvWriter;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvWriter;
+import io.gridshed.registry.format.EnumNames;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridshed.simulator.history;
 
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.csv.CsvWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.history;
 
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

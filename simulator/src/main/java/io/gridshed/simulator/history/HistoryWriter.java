@@ -1,7 +1,7 @@
 package io.gridshed.simulator.history;
 
 import com.google.common.io.Closer;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,8 +2,8 @@ package io.gridshed.simulator.history;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.files.format.InvalidInputException;
+import io.gridshed.registry.device.DeviceIdTable;
 import java.util.ArrayList;
 import java.util.List;
 

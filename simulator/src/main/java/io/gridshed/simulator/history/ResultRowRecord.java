@@ -1,7 +1,7 @@
 package io.gridshed.simulator.history;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.settlement.verification.IntervalRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.files.csv.CsvWriter;
 import io.gridshed.server.node.ThreadPriorities;
 import java.io.Closeable;
 import java.io.IOException;

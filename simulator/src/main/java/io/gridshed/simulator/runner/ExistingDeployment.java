@@ -2,8 +2,8 @@ package io.gridshed.simulator.runner;
 
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.scenario.Scenario;
 import java.io.IOException;

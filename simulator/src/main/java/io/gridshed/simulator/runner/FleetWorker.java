@@ -1,7 +1,7 @@
 package io.gridshed.simulator.runner;
 
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.server.node.FatalErrors;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.Shard;

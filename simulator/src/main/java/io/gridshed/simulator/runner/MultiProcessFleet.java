@@ -2,7 +2,7 @@ package io.gridshed.simulator.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.node.Futures;
 import io.gridshed.simulator.fleet.EventTruth;

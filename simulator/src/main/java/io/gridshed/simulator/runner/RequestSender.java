@@ -5,7 +5,7 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
-import io.gridshed.core.format.EnumNames;
+import io.gridshed.registry.format.EnumNames;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;

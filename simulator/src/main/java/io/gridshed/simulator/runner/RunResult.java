@@ -1,6 +1,6 @@
 package io.gridshed.simulator.runner;
 
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.history.HistoryReader;

@@ -2,7 +2,7 @@ package io.gridshed.simulator.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.random.RandomStream;

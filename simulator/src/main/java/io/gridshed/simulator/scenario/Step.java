@@ -11,7 +11,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.step.DeviceStep;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.math.Stats;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.core.device.MeterRange;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.registry.device.MeterRange;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
 import java.io.IOException;
 import java.util.List;

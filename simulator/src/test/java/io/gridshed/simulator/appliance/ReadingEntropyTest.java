@@ -2,11 +2,11 @@ package io.gridshed.simulator.appliance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.cell.readings.store.LoggedBatch;
+import io.gridshed.cell.readings.store.SegmentStore;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.region.readings.store.LoggedBatch;
-import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.settlement.readings.ReadingBatch;
+import io.gridshed.settlement.readings.ReadingGrid;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.gridshed.simulator.capacity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.session.FromNode;
+import io.gridshed.settlement.readings.ReadingSink;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;

@@ -20,7 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord.Outcome;

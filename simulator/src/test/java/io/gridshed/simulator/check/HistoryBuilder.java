@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.settlement.verification.IntervalRange;
 import io.gridshed.simulator.check.CheckReport.PromiseResult;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.DeviceLogKind;

@@ -1,13 +1,13 @@
 package io.gridshed.simulator.deterministic;
 
 import io.gridshed.agent.platform.DurableState;
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.proto.dispatch.CapacityQuote;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.settlement.readings.ReadingBlock;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodType;
@@ -48,7 +48,7 @@ public final class BuggyMethods {
                 deviceIndex, intervalOffset, block.getEnergyWattHours(deviceIndex, intervalOffset) + wattHours);
     }
 
-    public static boolean isNewRevision(RegionEvent event) {
+    public static boolean isNewRevision(CellEvent event) {
         return event.isRunning()
                 && (event.rounds().isEmpty()
                         || event.rounds().getLast().eventRevision()

@@ -2,7 +2,7 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.Stats;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.cellstate.CellEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -66,7 +66,7 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
     /** Returns the samples between two times, counted from the creation of an emergency for 45% of the capacity. */
     List<Sample> runTrial(long seed, int fromSeconds, int toSeconds) {
         var loop = new ClosedLoop(fleet, ClosedLoop.ONE_REGION, deviceCount, seed);
-        LoopRegion region = Iterables.getOnlyElement(loop.regions.values());
+        LoopCell region = Iterables.getOnlyElement(loop.regions.values());
         loop.runUntil(30);
         region.commitPresence();
         double capacityWatts = region.planner
@@ -85,7 +85,7 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
             double reportedWatts =
                     ClosedLoop.getMeasurement(region.getEvent(EMERGENCY_ID)).getShedWatts();
             double totalTargetWatts = region.state.getEvents().stream()
-                    .filter(RegionEvent::isRunning)
+                    .filter(CellEvent::isRunning)
                     .mapToDouble(event -> (double) event.getSpec().getTargetWatts())
                     .sum();
             samples.add(new Sample(
@@ -97,7 +97,7 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
     }
 
     /** Returns the devices that it takes offline. */
-    private List<LoopDevice> prepareSituation(ClosedLoop loop, LoopRegion region, double capacityWatts) {
+    private List<LoopDevice> prepareSituation(ClosedLoop loop, LoopCell region, double capacityWatts) {
         switch (situation) {
             case OVERLAPPING -> loop.submitEvent(loop.createSpec("first", 0.2 * capacityWatts, 30, END_SECONDS));
             case AFTER_DECREASE -> {
@@ -126,7 +126,7 @@ record CapacityStudy(Situation situation, LoopFleet fleet, int deviceCount) {
     }
 
     /** Returns the true shed of the devices whose newest command is the emergency's, against a day without events. */
-    private static double measureEmergencyWatts(LoopRegion region) {
+    private static double measureEmergencyWatts(LoopCell region) {
         return region.getEvent(EMERGENCY_ID).selectedDevices().stream()
                 .filter(index -> region.state
                         .getShadows()

@@ -2,14 +2,14 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.gridshed.core.dispatch.DispatchSettings;
-import io.gridshed.core.dispatch.RegionShares;
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.centerstate.CellShares;
+import io.gridshed.dispatch.DispatchSettings;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Program;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.dispatch.CapacityQuote;
+import io.gridshed.proto.dispatch.RoundMeasurement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ final class ClosedLoop {
         }
     }
 
-    final Map<String, LoopRegion> regions = new LinkedHashMap<>();
+    final Map<String, LoopCell> regions = new LinkedHashMap<>();
     final List<Sample> samples = new ArrayList<>();
 
     /** In watts per minute, by region. Empty: no limit. */
@@ -66,7 +66,7 @@ final class ClosedLoop {
             int regionDeviceCount = (int) Math.round(deviceCount * region.getValue());
             regions.put(
                     region.getKey(),
-                    new LoopRegion(
+                    new LoopCell(
                             region.getKey(),
                             fleet,
                             settings,
@@ -90,14 +90,14 @@ final class ClosedLoop {
     }
 
     Map<String, CapacityQuote> quoteCapacity(EventSpec spec) {
-        regions.values().forEach(LoopRegion::commitPresence);
+        regions.values().forEach(LoopCell::commitPresence);
         return new TreeMap<>(
                 Maps.transformValues(regions, region -> region.planner.quoteCapacity(spec, getNowMillis())));
     }
 
     /** Sets the limits of the program that every device is enrolled in. */
     void putProgram(Program.Builder limits) {
-        limits.setName(LoopRegion.PROGRAM);
+        limits.setName(LoopCell.PROGRAM);
         regions.values()
                 .forEach(
                         region -> region.applyChange(RegistryChange.newBuilder().setPutProgram(limits)));
@@ -106,16 +106,16 @@ final class ClosedLoop {
     void submitEvent(EventSpec.Builder spec) {
         deliverSpec(
                 spec,
-                RegionShares.splitTarget(
+                CellShares.splitTarget(
                         spec.getTargetWatts(),
-                        RegionShares.computeShareWeights(spec.getTargetWatts(), quoteCapacity(spec.build()))));
+                        CellShares.computeShareWeights(spec.getTargetWatts(), quoteCapacity(spec.build()))));
     }
 
     void amendTarget(String eventId, double targetWatts) {
         EventSpec.Builder spec = specs.get(eventId).toBuilder().setTargetWatts(Math.round(targetWatts));
         deliverSpec(
                 spec,
-                RegionShares.splitTarget(
+                CellShares.splitTarget(
                         spec.getTargetWatts(),
                         Maps.transformValues(
                                 regions,
@@ -146,7 +146,7 @@ final class ClosedLoop {
 
     void runUntil(int untilSeconds) {
         while (timeSeconds < untilSeconds) {
-            regions.values().parallelStream().forEach(LoopRegion::runTick);
+            regions.values().parallelStream().forEach(LoopCell::runTick);
             timeSeconds++;
             // Rounds run one tick after a request at a multiple of SAMPLE_SECONDS.
             if (timeSeconds % SAMPLE_SECONDS == 1) {
@@ -186,16 +186,16 @@ final class ClosedLoop {
         return originMillis + timeSeconds * 1000L;
     }
 
-    static RoundMeasurement getMeasurement(RegionEvent event) {
+    static RoundMeasurement getMeasurement(CellEvent event) {
         return event.rounds().isEmpty()
                 ? RoundMeasurement.getDefaultInstance()
                 : event.rounds().getLast().measurement();
     }
 
     private void rebalanceShares(EventSpec spec) {
-        RegionShares.rebalanceShares(Maps.transformValues(regions, region -> {
-                    RegionEvent event = region.getEvent(spec.getEventId());
-                    return RegionShares.RegionLoad.fromRound(
+        CellShares.rebalanceShares(Maps.transformValues(regions, region -> {
+                    CellEvent event = region.getEvent(spec.getEventId());
+                    return CellShares.RegionLoad.fromRound(
                             event.getSpec().getTargetWatts(),
                             event.getSpec(),
                             getMeasurement(event),
@@ -225,11 +225,11 @@ final class ClosedLoop {
 
     private void recordSample() {
         List<Truth> truths =
-                regions.values().parallelStream().map(LoopRegion::measureTruth).toList();
+                regions.values().parallelStream().map(LoopCell::measureTruth).toList();
         double reportedWatts = 0;
         double variance = 0;
         double unobservedWatts = 0;
-        for (LoopRegion region : regions.values()) {
+        for (LoopCell region : regions.values()) {
             for (String eventId : specs.keySet()) {
                 RoundMeasurement measurement = getMeasurement(region.getEvent(eventId));
                 reportedWatts += measurement.hasShedWatts() && measurement.getTimeMillis() == getNowMillis()

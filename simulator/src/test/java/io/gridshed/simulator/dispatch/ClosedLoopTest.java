@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.Stats;
-import io.gridshed.core.dispatch.Strata;
-import io.gridshed.core.dispatch.SupplyCurve;
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.region.EventRound;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.AssignmentCause;
-import io.gridshed.core.region.proto.EventScope;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RegistryChange;
-import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.EventRound;
+import io.gridshed.cellstate.selection.Strata;
+import io.gridshed.dispatch.SupplyCurve;
+import io.gridshed.proto.cell.AssignmentCause;
+import io.gridshed.proto.cell.EventScope;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Program;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.cell.Restriction;
+import io.gridshed.proto.dispatch.CapacityQuote;
+import io.gridshed.proto.dispatch.RoundMeasurement;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,7 +32,7 @@ class ClosedLoopTest {
     private static final double UNREACHABLE_WATTS = 1e9;
 
     private final ClosedLoop loop = new ClosedLoop(LoopFleet.STEADY, ClosedLoop.ONE_REGION, DEVICE_COUNT, 1);
-    private final LoopRegion region = loop.regions.get("north");
+    private final LoopCell region = loop.regions.get("north");
 
     @ParameterizedTest
     @EnumSource
@@ -171,7 +171,7 @@ class ClosedLoopTest {
     void reportsShortfallAtOnceAndKeepsHoldout() {
         startEvent(loop.createSpec("E1", UNREACHABLE_WATTS, 30, 630));
 
-        RegionEvent event = region.getEvent("E1");
+        CellEvent event = region.getEvent("E1");
         assertThat(event.rounds().getFirst().measurement().getShortfallWatts()).isGreaterThan(0.99 * UNREACHABLE_WATTS);
         assertThat(ClosedLoop.getMeasurement(event).getCapacityWatts())
                 .isCloseTo(loop.getSample(120).truth().shedWatts(), withinPercentage(3));
@@ -220,7 +220,7 @@ class ClosedLoopTest {
         RoaringBitmap assigned = region.getEvent("E1").assignedDevices();
         loop.runUntil(200);
 
-        RegionEvent event = region.getEvent("E1");
+        CellEvent event = region.getEvent("E1");
         assertThat(ClosedLoop.getMeasurement(event).hasShedWatts()).isFalse();
         assertThat(RoaringBitmap.andNot(event.assignedDevices(), assigned)).isEmpty();
         assertThat(event.changes())
@@ -259,7 +259,7 @@ class ClosedLoopTest {
 
         assertThat(region.getEvent("feeder").selectedDevices())
                 .isNotEmpty()
-                .allMatch(index -> index % LoopRegion.FEEDER_COUNT == 3);
+                .allMatch(index -> index % LoopCell.FEEDER_COUNT == 3);
         assertThat(loop.getTrueShedWatts(240, 300)).isCloseTo(TARGET_WATTS + 50_000, withinPercentage(3));
 
         loop.amendTarget("region", UNREACHABLE_WATTS);
@@ -275,7 +275,7 @@ class ClosedLoopTest {
                 loop.createSpec("emergency", 3.5 * TARGET_WATTS, 130, 930).setPriority(1));
         loop.runUntil(251);
 
-        RegionEvent economic = region.getEvent("economic");
+        CellEvent economic = region.getEvent("economic");
         RoundMeasurement emergency = ClosedLoop.getMeasurement(region.getEvent("emergency"));
         assertThat(economic.changes())
                 .anyMatch(change -> change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT);
@@ -289,7 +289,7 @@ class ClosedLoopTest {
     @Test
     void replacesDevicesGraduallyBeforeProgramDurationLimit() {
         region.applyChange(RegistryChange.newBuilder()
-                .setPutProgram(Program.newBuilder().setName(LoopRegion.PROGRAM).setMaxEventDurationMillis(600_000)));
+                .setPutProgram(Program.newBuilder().setName(LoopCell.PROGRAM).setMaxEventDurationMillis(600_000)));
         startEvent(loop.createSpec("E1", TARGET_WATTS, 30, 930));
         loop.runUntil(781);
 
@@ -360,12 +360,12 @@ class ClosedLoopTest {
 
     @Test
     void movesShareAwayFromRegionThatLosesItsDevices() {
-        List<RegionEvent> events = IntStream.rangeClosed(1, 5)
+        List<CellEvent> events = IntStream.rangeClosed(1, 5)
                 .mapToObj(seed -> holdTargetAfterOptOuts(0.65, seed))
                 .toList();
 
         // The region keeps what it can deliver, less its margin. Its measurement of that has a sampling error.
-        RegionEvent event = events.getFirst();
+        CellEvent event = events.getFirst();
         assertThat((double) event.getSpec().getTargetWatts())
                 .isCloseTo(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts(), withinPercentage(4));
         assertThat(events.stream()
@@ -382,19 +382,19 @@ class ClosedLoopTest {
 
     @Test
     void leavesRegionThatLosesItsDevicesNoShareAboveItsCapacity() {
-        RegionEvent event = holdTargetAfterOptOuts(0.55, 1);
+        CellEvent event = holdTargetAfterOptOuts(0.55, 1);
 
         assertThat((double) event.getSpec().getTargetWatts())
                 .isLessThan(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts());
     }
 
     /** Checks the shed of two regions after {@code optOutFraction} of one has opted out, and returns that one's event. */
-    private static RegionEvent holdTargetAfterOptOuts(double optOutFraction, int seed) {
+    private static CellEvent holdTargetAfterOptOuts(double optOutFraction, int seed) {
         var regions = new ClosedLoop(LoopFleet.STEADY, Map.of("south", 0.5, "east", 0.5), DEVICE_COUNT, seed);
         regions.runUntil(30);
         regions.submitEvent(regions.createSpec("E1", 1.5 * TARGET_WATTS, 30, 630));
         regions.runUntil(60);
-        LoopRegion east = regions.regions.get("east");
+        LoopCell east = regions.regions.get("east");
         for (int deviceIndex = 0; deviceIndex < east.devices.size() * optOutFraction; deviceIndex++) {
             east.setOptOut(deviceIndex, true);
         }

@@ -67,7 +67,7 @@ class ControlledReturnTest {
         var study = new ReturnStudy(FieldFleet.createVariant("field", 1), 6000, 1, 1, 0);
         double peakRatio = study.runRebound(true).feederPeakRatios().get(1);
 
-        LoopRegion north = study.loop.regions.get("north");
+        LoopCell north = study.loop.regions.get("north");
         double limitWatts = (double) north.state.getFeederLimits().get("f1");
         assertThat(north.getEvent("a").controllerState().getReturnForecast().getFeederExcessesList())
                 .anyMatch(excess ->

@@ -2,7 +2,7 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
-import io.gridshed.core.region.proto.Program;
+import io.gridshed.proto.cell.Program;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;

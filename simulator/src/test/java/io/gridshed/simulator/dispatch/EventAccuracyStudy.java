@@ -1,13 +1,13 @@
 package io.gridshed.simulator.dispatch;
 
 import com.google.common.math.Stats;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.region.proto.EventScope;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.MeterSource;
-import io.gridshed.core.verification.SettlementMethod;
+import io.gridshed.proto.cell.EventScope;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.DeviceReadings;
+import io.gridshed.settlement.verification.MeterSource;
+import io.gridshed.settlement.verification.SettlementMethod;
 import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -175,7 +175,7 @@ record EventAccuracyStudy(
     }
 
     /** Changes the readings in a way that leaves the true shed as it is. */
-    private List<DeviceReadings> distortReadings(List<DeviceReadings> devices, LoopRegion region) {
+    private List<DeviceReadings> distortReadings(List<DeviceReadings> devices, LoopCell region) {
         return switch (timeline) {
             case FEEDER_BESIDE -> {
                 devices.stream()
@@ -226,7 +226,7 @@ record EventAccuracyStudy(
         return rows.buildReadings(device.deviceIndex());
     }
 
-    private void runTimeline(ClosedLoop loop, LoopRegion region) {
+    private void runTimeline(ClosedLoop loop, LoopCell region) {
         switch (timeline) {
             case SINGLE, MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS, MISSING_AT_RANDOM ->
                 loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.MeterSource;
-import io.gridshed.core.verification.SettlementMethod;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.MeterSource;
+import io.gridshed.settlement.verification.SettlementMethod;
 import io.gridshed.simulator.dispatch.EventAccuracyStudy.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,13 +3,13 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.gridshed.core.dispatch.Strata;
-import io.gridshed.core.dispatch.proto.DispatchAlarm;
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.selection.Strata;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Program;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.proto.dispatch.DispatchAlarm;
+import io.gridshed.proto.dispatch.RoundMeasurement;
 import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -158,7 +158,7 @@ class FieldControlTest {
                         DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE);
         assertThat(limited.getCommandedWatts()).isCloseTo(2 * TARGET_WATTS, withinPercentage(5));
         assertThat(limited.getShortfallWatts()).isCloseTo(TARGET_WATTS, withinPercentage(10));
-        RegionEvent event = getEvent(loop);
+        CellEvent event = getEvent(loop);
         assertThat(sumControllableWatts(event, event.assignedDevices()))
                 .isCloseTo(
                         2
@@ -281,7 +281,7 @@ class FieldControlTest {
             loop.regions.get("north").qualifyMeters();
         }
         loop.runUntil(100);
-        LoopRegion region = loop.regions.get("north");
+        LoopCell region = loop.regions.get("north");
         RoundEntry expected = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1);
         region.replaceLeader(false);
 
@@ -301,7 +301,7 @@ class FieldControlTest {
     void takesOverEventFromRoundOfFirstRelease(int upgradeSeconds) {
         ClosedLoop loop = startEvent("field");
         loop.runUntil(upgradeSeconds);
-        LoopRegion region = loop.regions.get("north");
+        LoopCell region = loop.regions.get("north");
         RoundEntry.Builder round = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1).toBuilder();
         // Release 0.1.0 logged no curves, and predicted no settling.
         round.getControllerStateBuilder()
@@ -321,7 +321,7 @@ class FieldControlTest {
     void doesNotExtrapolateEarlyDriftOverDelayThatItLearnsLater() {
         ClosedLoop loop = startEvent("field");
         loop.runUntil(70);
-        LoopRegion region = loop.regions.get("north");
+        LoopCell region = loop.regions.get("north");
         RoundEntry.Builder round = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1).toBuilder();
         round.getControllerStateBuilder().setDriftWattsPerSecond(-0.003 * TARGET_WATTS);
         region.applyRound(round.build());
@@ -362,7 +362,7 @@ class FieldControlTest {
         if (!doMetersWorkAtFirst) {
             return loop;
         }
-        LoopRegion region = loop.regions.get("north");
+        LoopCell region = loop.regions.get("north");
         region.haveMetersFailed = false;
         loop.runUntil(30);
         region.commitPresence();
@@ -374,7 +374,7 @@ class FieldControlTest {
     private static ClosedLoop startEvent(
             String variant, int deviceCount, double targetWatts, boolean doMetersWorkAtFirst) {
         ClosedLoop loop = connectFleet(variant, deviceCount, doMetersWorkAtFirst);
-        LoopRegion region = loop.regions.get("north");
+        LoopCell region = loop.regions.get("north");
         region.haveMetersFailed = !doMetersWorkAtFirst;
         loop.runUntil(60);
         loop.submitEvent(loop.createSpec("E1", targetWatts, 60, 3600));
@@ -390,7 +390,7 @@ class FieldControlTest {
         return loop;
     }
 
-    private static double sumControllableWatts(RegionEvent event, RoaringBitmap devices) {
+    private static double sumControllableWatts(CellEvent event, RoaringBitmap devices) {
         Strata strata = Strata.fromDesign(event.design());
         return IntStream.range(0, strata.getStratumCount())
                 .mapToDouble(i -> RoaringBitmap.andCardinality(devices, strata.getMembers(i))
@@ -398,7 +398,7 @@ class FieldControlTest {
                 .sum();
     }
 
-    private static RegionEvent getEvent(ClosedLoop loop) {
+    private static CellEvent getEvent(ClosedLoop loop) {
         return loop.regions.get("north").getEvent("E1");
     }
 

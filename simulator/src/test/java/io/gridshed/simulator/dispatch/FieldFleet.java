@@ -3,7 +3,7 @@ package io.gridshed.simulator.dispatch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
 import java.io.IOException;

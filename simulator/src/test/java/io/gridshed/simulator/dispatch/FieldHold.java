@@ -1,7 +1,7 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.core.dispatch.proto.DispatchAlarm;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.proto.dispatch.DispatchAlarm;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,7 +33,7 @@ record FieldHold(ClosedLoop loop, int deviceCount) {
     static FieldHold runTimeline(LoopFleet fleet, int deviceCount, long seed, Set<Option> options) {
         var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, seed);
         if (options.contains(Option.HISTORY)) {
-            loop.regions.values().parallelStream().forEach(LoopRegion::qualifyMeters);
+            loop.regions.values().parallelStream().forEach(LoopCell::qualifyMeters);
         }
         for (Phase phase : PHASES) {
             loop.runUntil(phase.startSeconds());
@@ -102,7 +102,7 @@ record FieldHold(ClosedLoop loop, int deviceCount) {
                 .sum();
     }
 
-    Stream<RegionEvent> streamEvents() {
+    Stream<CellEvent> streamEvents() {
         return loop.regions.values().stream().map(region -> region.getEvent(EVENT_ID));
     }
 

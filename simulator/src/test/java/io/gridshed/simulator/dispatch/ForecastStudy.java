@@ -1,13 +1,13 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.forecast.proto.ForecastHour;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.dispatch.CapacityQuote;
+import io.gridshed.proto.forecast.ForecastHour;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.readings.ReadingSource;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class ForecastStudy implements ReadingSource {
     /** The day-ahead shed in an event's first hour if every device were commanded, against the true one. */
     final ForecastScore firstHour = new ForecastScore();
 
-    private final LoopRegion region;
+    private final LoopCell region;
     private final ApplianceModel model;
     private final SplittableRandom random;
     private final int hourCount;

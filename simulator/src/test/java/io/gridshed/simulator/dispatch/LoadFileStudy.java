@@ -1,11 +1,11 @@
 package io.gridshed.simulator.dispatch;
 
-import static io.gridshed.core.forecast.LoadModel.P90_STANDARD_ERRORS;
+import static io.gridshed.dispatch.forecast.LoadModel.P90_STANDARD_ERRORS;
 
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.core.forecast.LoadModel;
-import io.gridshed.core.forecast.proto.TimeSeries;
+import io.gridshed.dispatch.forecast.LoadModel;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.proto.forecast.TimeSeries;
 import io.gridshed.protocol.message.DeviceType;
 import java.io.IOException;
 import java.nio.file.Path;

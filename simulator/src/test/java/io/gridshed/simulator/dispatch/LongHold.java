@@ -69,7 +69,7 @@ record LongHold(
         return evaluateRun(loop, deviceCount);
     }
 
-    private static void disturbRegion(ClosedLoop loop, LoopRegion region, Disturbance disturbance) {
+    private static void disturbRegion(ClosedLoop loop, LoopCell region, Disturbance disturbance) {
         if (disturbance == Disturbance.OUTAGE) {
             region.devices.forEach(device -> device.isOnline &= region.random.nextInt(3) > 0);
         } else if (disturbance == Disturbance.OPT_OUT) {

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.simulator.appliance.Appliance;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.dispatch;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.BehaviorSettings;

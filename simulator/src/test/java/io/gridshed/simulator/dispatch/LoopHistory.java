@@ -1,8 +1,8 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.settlement.readings.ReadingBlock;
+import io.gridshed.settlement.readings.ReadingQuery;
+import io.gridshed.settlement.readings.ReadingSource;
 import io.gridshed.simulator.appliance.Appliance;
 import java.util.BitSet;
 import java.util.function.IntFunction;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.proto.dispatch.RoundMeasurement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -69,7 +69,7 @@ public final class MixedFleetStudy {
         };
         var loop = new ClosedLoop(
                 FieldFleet.createVariant("field", seed).withClouds(mix), ClosedLoop.TWO_REGIONS, deviceCount, seed);
-        loop.regions.values().forEach(LoopRegion::qualifyMeters);
+        loop.regions.values().forEach(LoopCell::qualifyMeters);
         return loop;
     }
 

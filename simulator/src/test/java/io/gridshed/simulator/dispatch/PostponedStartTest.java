@@ -3,9 +3,9 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.verification.MeterSource;
+import io.gridshed.proto.cell.RoundEntry;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.MeterSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +18,7 @@ class PostponedStartTest {
 
     private final VerifiedLoop verified = new VerifiedLoop(LoopFleet.STEADY, DEVICE_COUNT, 1);
     private final ClosedLoop loop = verified.loop;
-    private final LoopRegion region = verified.region;
+    private final LoopCell region = verified.region;
 
     /** Devices stay assigned for a start at 720 s, and are released and selected again for one at 1500 s. */
     @ParameterizedTest

@@ -2,10 +2,10 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.gridshed.core.dispatch.proto.ControllerState;
-import io.gridshed.core.dispatch.proto.DispatchAlarm;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Program;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Program;
+import io.gridshed.proto.dispatch.ControllerState;
+import io.gridshed.proto.dispatch.DispatchAlarm;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.random.RandomStream;
 import java.util.List;
@@ -210,7 +210,7 @@ final class QuoteStudy {
         return loop;
     }
 
-    void addEarlierEvents(LoopRegion region) {
+    void addEarlierEvents(LoopCell region) {
         List<ControllerState> history = historyByRegion.get(region.name);
         history.subList(Math.max(0, history.size() - HISTORY_DAY_COUNT), history.size())
                 .forEach(region::addEarlierEvent);

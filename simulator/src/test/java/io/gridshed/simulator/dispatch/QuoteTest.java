@@ -3,10 +3,10 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.gridshed.core.dispatch.proto.RoundMeasurement;
-import io.gridshed.core.plan.proto.EventPlan;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.dispatch.RoundMeasurement;
+import io.gridshed.proto.plan.EventPlan;
 import io.gridshed.simulator.dispatch.QuoteStudy.Day;
 import io.gridshed.simulator.dispatch.QuoteStudy.Outcome;
 import java.util.Collections;
@@ -39,7 +39,7 @@ class QuoteTest {
         study.runEarlierDay(new Day(1, 35, 10, 16, 0), DEVICE_COUNT);
 
         var _ = study.runDay(new Day(2, 38, 12, 15, 0), DEVICE_COUNT, 1, loop -> {
-            RegionEvent event = loop.regions.get("north").getEvent("emergency");
+            CellEvent event = loop.regions.get("north").getEvent("emergency");
             assertThat(ClosedLoop.getMeasurement(event).getControlCount()).isGreaterThan(DEVICE_COUNT / 20);
         });
     }
@@ -116,7 +116,7 @@ class QuoteTest {
                 .orElseThrow();
         assertThat(lowestWatts).isLessThan(-3e6);
         assertThat((double) Collections.min(plan.getShedWattsList())).isCloseTo(lowestWatts, withinPercentage(30));
-        RegionEvent event = loop.regions.get("north").getEvent("E1");
+        CellEvent event = loop.regions.get("north").getEvent("E1");
         List<RoundMeasurement> measurements = event.controllerState().getReboundMeasurementsList();
         assertThat(measurements).hasSizeBetween(20, 50).allSatisfy(measurement -> {
             int seconds = 30 + (int) ((measurement.getTimeMillis() - spec.getStartMillis()) / 1000);
@@ -129,7 +129,7 @@ class QuoteTest {
     @Test
     void selectsNoMoreDevicesWhileAnEarlierCancelIsUndelivered() {
         var loop = new ClosedLoop(LoopFleet.PEAK_EVENT, ClosedLoop.ONE_REGION, DEVICE_COUNT, 1);
-        LoopRegion region = loop.regions.get("north");
+        LoopCell region = loop.regions.get("north");
         loop.runUntil(30);
         loop.submitEvent(loop.createSpec("E1", 1.8e6, 30, 3600));
         loop.runUntil(45);

@@ -2,15 +2,15 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
-import io.gridshed.core.center.RampShares;
-import io.gridshed.core.dispatch.RegionShares;
-import io.gridshed.core.plan.proto.FeederExcess;
-import io.gridshed.core.plan.proto.ReturnForecast;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.FeederLimits;
-import io.gridshed.core.region.proto.Program;
-import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.centerstate.CellShares;
+import io.gridshed.centerstate.RampShares;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.FeederLimits;
+import io.gridshed.proto.cell.Program;
+import io.gridshed.proto.cell.RegistryChange;
+import io.gridshed.proto.plan.FeederExcess;
+import io.gridshed.proto.plan.ReturnForecast;
 import io.gridshed.simulator.appliance.Appliance;
 import java.util.Arrays;
 import java.util.List;
@@ -111,7 +111,7 @@ final class ReturnStudy {
                         * limitWatts
                         * getNorth().devices.size()
                         / loop.streamDevices().count()
-                        / LoopRegion.FEEDER_COUNT)
+                        / LoopCell.FEEDER_COUNT)
                 .toList();
         EventSpec.Builder spec = loop.createSpec("a", targetWatts, START_SECONDS, endSeconds);
         if (hasLimits) {
@@ -180,7 +180,7 @@ final class ReturnStudy {
             loop.streamDevices().forEach(device -> device.isOnline = false);
         }
         loop.runUntil(endSeconds + 20);
-        List<RegionEvent> events = loop.regions.values().stream()
+        List<CellEvent> events = loop.regions.values().stream()
                 .flatMap(region -> eventIds.stream().map(region::getEvent))
                 .toList();
         double excessWatts = events.stream()
@@ -193,7 +193,7 @@ final class ReturnStudy {
         int lastSeconds = endSeconds
                 + 300
                 + (int) ((events.stream()
-                                        .mapToLong(RegionEvent::getHardEndMillis)
+                                        .mapToLong(CellEvent::getHardEndMillis)
                                         .max()
                                         .orElseThrow()
                                 - loop.getNowMillis())
@@ -217,8 +217,8 @@ final class ReturnStudy {
     /** Quotes each region's share, as the center does. */
     private Stream<ReturnForecast> streamForecasts(EventSpec.Builder spec) {
         long totalWatts = spec.getTargetWatts();
-        return RegionShares.splitTarget(
-                        totalWatts, RegionShares.computeShareWeights(totalWatts, loop.quoteCapacity(spec.build())))
+        return CellShares.splitTarget(
+                        totalWatts, CellShares.computeShareWeights(totalWatts, loop.quoteCapacity(spec.build())))
                 .entrySet()
                 .stream()
                 .map(share -> loop.regions
@@ -236,16 +236,16 @@ final class ReturnStudy {
 
     /** Returns the energy above the baseline on each feeder of the first region. */
     private double[] measureFeederWattHours() {
-        var wattHours = new double[LoopRegion.FEEDER_COUNT];
+        var wattHours = new double[LoopCell.FEEDER_COUNT];
         for (int i = 0; i < getNorth().devices.size(); i++) {
             Appliance appliance = getNorth().devices.get(i).appliance;
-            wattHours[i % LoopRegion.FEEDER_COUNT] +=
+            wattHours[i % LoopCell.FEEDER_COUNT] +=
                     appliance.getEnergyWattHours() - appliance.getBaselineEnergyWattHours();
         }
         return wattHours;
     }
 
-    private LoopRegion getNorth() {
+    private LoopCell getNorth() {
         return loop.regions.get("north");
     }
 }

@@ -3,8 +3,8 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Program;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.proto.cell.Program;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -3,10 +3,10 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.verification.MeterSource;
+import io.gridshed.cellstate.EventSteps;
+import io.gridshed.proto.cell.EventSpec;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.MeterSource;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

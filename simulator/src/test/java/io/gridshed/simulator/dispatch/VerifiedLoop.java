@@ -1,27 +1,27 @@
 package io.gridshed.simulator.dispatch;
 
 import com.google.common.collect.Multimaps;
-import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.RegionListener;
-import io.gridshed.core.results.EventParticipants;
-import io.gridshed.core.results.EventWindow;
-import io.gridshed.core.results.HomeParticipants;
-import io.gridshed.core.results.InMemoryResult;
-import io.gridshed.core.results.ParticipantPages;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.InMemoryReadings;
-import io.gridshed.core.verification.IntervalRange;
-import io.gridshed.core.verification.MeterSource;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.SettlementMethod;
-import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellListener;
+import io.gridshed.cellstate.EventWindow;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.device.MeterRange;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.results.EventParticipants;
+import io.gridshed.settlement.results.HomeParticipants;
+import io.gridshed.settlement.results.InMemoryResult;
+import io.gridshed.settlement.results.ParticipantPages;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.DeviceReadings;
+import io.gridshed.settlement.verification.InMemoryReadings;
+import io.gridshed.settlement.verification.IntervalRange;
+import io.gridshed.settlement.verification.MeterSource;
+import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.SettlementMethod;
+import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.Household;
@@ -58,7 +58,7 @@ final class VerifiedLoop {
     private static final double SOLAR_FRACTION = 0.2;
 
     final ClosedLoop loop;
-    final LoopRegion region;
+    final LoopCell region;
     private final long originMillis;
     private final ApplianceModel model;
     private final Household household;
@@ -73,7 +73,7 @@ final class VerifiedLoop {
         model = fleet.createModel(seed, originMillis);
         household = new Household(seed, originMillis, fleet.behavior(), OTHER_LOAD_KW_MEAN, SOLAR_FRACTION);
         region.devices.forEach(_ -> timelines.add(new TreeMap<>()));
-        region.state.addListener(new RegionListener() {
+        region.state.addListener(new CellListener() {
             @Override
             public void handleShadowChange(RoaringBitmap deviceIndexes) {
                 deviceIndexes.forEach((int index) -> recordState(index));
@@ -81,7 +81,7 @@ final class VerifiedLoop {
 
             // A renewal changes shadows without notifying.
             @Override
-            public void handleEventChange(RegionEvent event) {
+            public void handleEventChange(CellEvent event) {
                 if (event.revisions().getLast().logIndex() == region.state.getAppliedIndex()) {
                     event.assignedDevices().forEach((int index) -> recordState(index));
                 }
@@ -106,7 +106,7 @@ final class VerifiedLoop {
         var readings =
                 new InMemoryReadings(source == MeterSource.PREMISES ? sumHomes(devices, intervalSeconds) : devices);
         return region.state.getEvents().stream()
-                .map(RegionEvent::getEventId)
+                .map(CellEvent::getEventId)
                 .sorted()
                 .map(eventId ->
                         verifyEvent(region.getEvent(eventId), intervalSeconds, method, readings, ledgers.toRecords()))
@@ -228,7 +228,7 @@ final class VerifiedLoop {
     }
 
     private Comparison verifyEvent(
-            RegionEvent event,
+            CellEvent event,
             int intervalSeconds,
             SettlementMethod method,
             InMemoryReadings readings,
@@ -248,7 +248,7 @@ final class VerifiedLoop {
                 VerificationParameters.METHOD_VERSION,
                 EventParticipants.describeEvent(event, intervalSeconds, loop.getNowMillis()),
                 source);
-        List<RegionEvent> others = region.state.getEvents().stream()
+        List<CellEvent> others = region.state.getEvents().stream()
                 .filter(other -> !other.getEventId().equals(event.getEventId()))
                 .toList();
         ParticipantPages pages = source == MeterSource.PREMISES
@@ -267,7 +267,7 @@ final class VerifiedLoop {
 
         Set<String> finishedIds = others.stream()
                 .filter(other -> other.wasFinishedBy(event.design().getSurveyMillis()))
-                .map(RegionEvent::getEventId)
+                .map(CellEvent::getEventId)
                 .collect(Collectors.toSet());
         TruthRecord truth = truths.stream()
                 .filter(record -> record.eventId().equals(event.getEventId()))

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.settings.ClockSettings;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fault.ServerStep;

@@ -1,17 +1,17 @@
 package io.gridshed.simulator.verification;
 
 import com.google.common.math.Stats;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.results.InMemoryResult;
-import io.gridshed.core.results.ResultTotals;
-import io.gridshed.core.verification.BaselineMethod;
-import io.gridshed.core.verification.DeviceReadings;
-import io.gridshed.core.verification.InMemoryReadings;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.results.InMemoryResult;
+import io.gridshed.settlement.results.ResultTotals;
+import io.gridshed.settlement.verification.BaselineMethod;
+import io.gridshed.settlement.verification.DeviceReadings;
+import io.gridshed.settlement.verification.InMemoryReadings;
+import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.BehaviorSettings;

@@ -1,8 +1,8 @@
 package io.gridshed.simulator.verification;
 
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.core.readings.ReadingFlags;
-import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.settlement.readings.ReadingFlags;
+import io.gridshed.settlement.verification.DeviceReadings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.verification;
 
-import static io.gridshed.core.verification.VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT;
-import static io.gridshed.core.verification.VerificationParameters.METHOD_VERSION;
+import static io.gridshed.settlement.verification.VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT;
+import static io.gridshed.settlement.verification.VerificationParameters.METHOD_VERSION;
 import static io.gridshed.simulator.verification.AccuracyStudy.Outcome.computeStandardError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.connector.ocpp.OcppJson;
 import io.gridshed.connector.ocpp.OcppVersion;
-import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.settlement.readings.MeterRegister;
 import java.util.List;
 import java.util.Set;
 

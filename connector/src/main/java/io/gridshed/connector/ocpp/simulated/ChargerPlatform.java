@@ -1,7 +1,7 @@
 package io.gridshed.connector.ocpp.simulated;
 
 import io.gridshed.connector.ocpp.CommandId;
-import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.settlement.readings.MeterRegister;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.gridshed.connector.ocpp.CommandId;
 import io.gridshed.connector.ocpp.OcppJson;
 import io.gridshed.connector.ocpp.OcppMessage;
 import io.gridshed.connector.ocpp.OcppVersion;
-import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.settlement.readings.MeterRegister;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.gridshed.archive.RecordingStateMachine;
-import io.gridshed.core.region.ControlTiming;
+import io.gridshed.cellstate.ControlTiming;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.Leadership;
 import io.gridshed.replication.LeadershipListener;

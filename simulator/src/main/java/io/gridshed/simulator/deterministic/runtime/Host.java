@@ -1,6 +1,6 @@
 package io.gridshed.simulator.deterministic.runtime;
 
-import io.gridshed.core.time.TimeSource;
+import io.gridshed.registry.time.TimeSource;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,8 +1,8 @@
 package io.gridshed.simulator.fleet.cloud;
 
 import io.gridshed.client.config.ConnectorConfig;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.connector.cloud.CloudSettings;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.VendorCloudSettings;
 import io.gridshed.simulator.fleet.step.DeviceStep;

@@ -1,6 +1,6 @@
 package io.gridshed.simulator.fleet.link;
 
-import io.gridshed.core.time.TimerWheel;
+import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.random.RandomStream;
 import java.util.function.IntConsumer;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.mqtt.MqttBinding;

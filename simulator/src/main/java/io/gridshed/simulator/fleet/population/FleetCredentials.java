@@ -1,8 +1,8 @@
 package io.gridshed.simulator.fleet.population;
 
-import io.gridshed.client.csv.Column;
-import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;

@@ -2,7 +2,7 @@ package io.gridshed.simulator.fleet.runtime;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.settlement.readings.MeterRegister;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.settings.TelemetrySettings;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;

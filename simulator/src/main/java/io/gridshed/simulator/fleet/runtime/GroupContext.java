@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.agent.AgentRuntime;
-import io.gridshed.core.time.TimerWheel;
+import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;

@@ -2,13 +2,13 @@ package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.agent.DeviceAgent;
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.core.time.TimerWheel;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;

@@ -8,9 +8,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.client.format.Mappers;
+import io.gridshed.cellstate.CellInputs;
 import io.gridshed.connector.cloud.CloudSettings;
-import io.gridshed.core.region.RegionInputs;
+import io.gridshed.files.format.Mappers;
 import io.gridshed.protocol.message.Limits;
 import java.net.URI;
 
@@ -44,7 +44,7 @@ public record VendorCloudSettings(
         checkFraction("error_fraction", errorFraction);
         commandDelaySeconds = requireNonNullElse(commandDelaySeconds, Distribution.ofConstant(0));
         checkNonNegative("command_delay_s", commandDelaySeconds.getMinimum());
-        int maxAgeSeconds = RegionInputs.MAX_REFRESH_SECONDS - FETCH_SECONDS;
+        int maxAgeSeconds = CellInputs.MAX_REFRESH_SECONDS - FETCH_SECONDS;
         Limits.checkRange("telemetry_interval_s", telemetryIntervalSeconds, 1, maxAgeSeconds);
         Limits.checkRange("telemetry_delay_s", telemetryDelaySeconds, 0, maxAgeSeconds - telemetryIntervalSeconds);
         checkNonNegative("group_size", groupSize);

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.fleet.timer;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.core.time.TimerWheel;
+import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.server.node.ThreadPriorities;
 import io.gridshed.simulator.history.ReferenceClock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

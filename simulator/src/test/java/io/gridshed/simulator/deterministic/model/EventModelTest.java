@@ -3,7 +3,7 @@ package io.gridshed.simulator.deterministic.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Range;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.proto.cell.EventSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

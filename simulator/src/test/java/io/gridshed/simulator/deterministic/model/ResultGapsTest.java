@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Range;
 import io.gridshed.client.operator.TargetStep;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.proto.cell.EventSpec;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,0 +1,71 @@
+package io.gridshed.cell.results;
+
+import com.google.common.hash.HashCode;
+import io.gridshed.cell.results.ComputedVersion.Page;
+import io.gridshed.settlement.results.ResultSummary;
+import io.gridshed.settlement.verification.ControlSums;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+
+/** Computes one version on a pool of threads and on peers, and hands its pages to one caller in order while later ones are computed. */
+final class VersionComputation implements AutoCloseable {
+    private static final int PAGES_PER_CALL = 8;
+
+    private final LocalPages local;
+    private final ForkJoinPool workers;
+    private final List<? extends PageSource> peers;
+    private final ResultSummary summary;
+    private final List<HashCode> pageRoots = new ArrayList<>();
+    private final PagePass<Page> rowPass;
+    private List<ControlSums> controlSums = List.of();
+
+    VersionComputation(LocalPages local, ForkJoinPool workers, List<? extends PageSource> peers) {
+        this.local = local;
+        this.workers = workers;
+        this.peers = peers;
+        summary = local.createSummary();
+        rowPass = new PagePass<>(local.countPages(), (source, pageIndex) -> source.computePage(pageIndex, controlSums));
+    }
+
+    boolean hasMorePages() {
+        return pageRoots.size() < local.countPages();
+    }
+
+    /** Waits for the next few pages. The first call starts the computation. */
+    List<Page> takePages() {
+        if (pageRoots.isEmpty()) {
+            sumControls();
+            rowPass.startPass(local, workers, peers);
+        }
+        List<Page> pages = new ArrayList<>();
+        while (pages.size() < PAGES_PER_CALL && hasMorePages()) {
+            Page page = rowPass.takeResult(pageRoots.size());
+            pages.add(page);
+            pageRoots.add(page.root());
+            summary.addSummary(page.summary());
+        }
+        return pages;
+    }
+
+    /** Call it after the last page. */
+    ComputedVersion getVersion() {
+        return new ComputedVersion(pageRoots, controlSums, summary);
+    }
+
+    /** Cancels the pages that were not taken. */
+    @Override
+    public void close() {
+        rowPass.close();
+    }
+
+    /** Every row depends on the sums of all controls, so those take a whole pass first. */
+    private void sumControls() {
+        try (var pass = new PagePass<>(local.countPages(), PageSource::sumControls)) {
+            pass.startPass(local, workers, peers);
+            for (int pageIndex = 0; pageIndex < local.countPages(); pageIndex++) {
+                controlSums = ControlSums.mergeSums(controlSums, pass.takeResult(pageIndex));
+            }
+        }
+    }
+}

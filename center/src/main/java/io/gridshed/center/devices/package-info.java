@@ -1,0 +1,5 @@
+/** Enrollment, changes and views of devices. */
+@NullMarked
+package io.gridshed.center.devices;
+
+import org.jspecify.annotations.NullMarked;

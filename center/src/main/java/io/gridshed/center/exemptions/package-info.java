@@ -1,0 +1,5 @@
+/** Exemptions, opt-outs and medical lists. */
+@NullMarked
+package io.gridshed.center.exemptions;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The import of premises meters. */
+@NullMarked
+package io.gridshed.center.meters;
+
+import org.jspecify.annotations.NullMarked;

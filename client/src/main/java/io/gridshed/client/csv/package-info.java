@@ -1,5 +1,0 @@
-/** The CSV reader and writer that all files go through. */
-@NullMarked
-package io.gridshed.client.csv;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The model of a fleet by cohort, and the plan of an event that follows from it. */
-@NullMarked
-package io.gridshed.core.plan;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Premises meters: the center's registry of their homes and accounts, and the rules of their series. */
-@NullMarked
-package io.gridshed.core.premises;
-
-import org.jspecify.annotations.NullMarked;

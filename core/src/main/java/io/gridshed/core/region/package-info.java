@@ -1,5 +1,0 @@
-/** A region's control state: a deterministic function of its committed control log. */
-@NullMarked
-package io.gridshed.core.region;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The committed inputs of selection, and the encoding of a round as a key and a boundary per stratum. */
-@NullMarked
-package io.gridshed.core.selection;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The key-value tables that hold the state which grows with age. */
-@NullMarked
-package io.gridshed.core.store;
-
-import org.jspecify.annotations.NullMarked;

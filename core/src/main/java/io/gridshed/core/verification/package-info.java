@@ -1,5 +1,0 @@
-/** The baseline methods that turn interval readings into shed energy per device. */
-@NullMarked
-package io.gridshed.core.verification;
-
-import org.jspecify.annotations.NullMarked;

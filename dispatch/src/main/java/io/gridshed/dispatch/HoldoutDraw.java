@@ -1,0 +1,85 @@
+package io.gridshed.dispatch;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import io.gridshed.cellstate.selection.Holdout;
+import io.gridshed.cellstate.selection.KeyedOrder;
+import io.gridshed.cellstate.selection.Strata;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.device.RandomizationUnits;
+import java.util.ArrayList;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Draws the {@link Holdout} of a survey.
+ *
+ * <p>Each block holds out its unused members with the lowest keyed hash. Overlapping events use one key, so the smaller
+ * holdout is nearly a subset of the larger, and their union does not grow with the number of events.
+ */
+final class HoldoutDraw {
+
+    private static final double MINIMUM_FRACTION = 0.02;
+    private static final int MINIMUM_COUNT = 150;
+    private static final double EMERGENCY_FRACTION = 0.005;
+    private static final int EMERGENCY_COUNT = 30;
+    private static final double MAXIMUM_EMERGENCY_FRACTION = 0.1;
+    /** The variance of a stratum cannot be estimated from fewer controls. */
+    private static final int EMERGENCY_STRATUM_COUNT = 2;
+
+    /** A few large groups would meet {@link #MINIMUM_COUNT}, and still be a sample of only that few. */
+    private static final int MINIMUM_UNIT_COUNT = 10;
+
+    private HoldoutDraw() {}
+
+    /** Draws the holdout of each block from its members that are not {@code used}. */
+    static Holdout drawHoldout(Strata strata, RandomizationUnits units, RoaringBitmap used, long key) {
+        Multiset<DeviceType> typeCounts = EnumMultiset.create(DeviceType.class);
+        for (int i = 0; i < strata.getStratumCount(); i++) {
+            typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
+        }
+        var order = new KeyedOrder(key, strata.getRankKeys(units));
+        var minimumDevices = new ArrayList<RoaringBitmap>();
+        var emergencyDevices = new ArrayList<RoaringBitmap>();
+        for (int block = 0; block < strata.getBlockCount(); block++) {
+            RoaringBitmap members = strata.getBlockMembers(block);
+            int memberCount = members.getCardinality();
+            boolean isOfHomes = strata.streamBlockStrata(block).anyMatch(strata::isOfSharedHomes);
+            UnaryOperator<RoaringBitmap> keepRepresentatives =
+                    isOfHomes ? units.getHomes()::keepFirstMembers : units::keepRepresentatives;
+            RoaringBitmap unused = RoaringBitmap.andNot(members, used);
+            UnaryOperator<RoaringBitmap> expandToUnits = isOfHomes
+                    ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices))
+                    : units::expandToUnits;
+            int unitCount = keepRepresentatives.apply(members).getCardinality();
+            IntUnaryOperator countUnits =
+                    deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
+            RoaringBitmap drawn = order.takeFirst(
+                    keepRepresentatives.apply(unused),
+                    Math.min(
+                            unitCount / 2,
+                            Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))));
+            int emergencyCount = countUnits.applyAsInt(strata.streamBlockStrata(block)
+                    .map(i -> getEmergencyCount(
+                            strata.getMembers(i).getCardinality(), typeCounts.count(strata.getDeviceType(i))))
+                    .sum());
+            minimumDevices.add(expandToUnits.apply(drawn));
+            emergencyDevices.add(
+                    expandToUnits.apply(order.takeFirst(drawn, Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount))));
+        }
+        return new Holdout(RoaringBitmap.or(minimumDevices.iterator()), RoaringBitmap.or(emergencyDevices.iterator()));
+    }
+
+    /** Returns the size of a stratum's minimum holdout. A stratum too small for 150 keeps half. */
+    static int getMinimumCount(int memberCount) {
+        return Math.max((int) Math.round(MINIMUM_FRACTION * memberCount), Math.min(MINIMUM_COUNT, memberCount / 2));
+    }
+
+    /** Returns a stratum's proportional share of the controls that an emergency leaves to its device type. */
+    private static int getEmergencyCount(int memberCount, int typeCount) {
+        long typeHoldoutCount = Math.min(Math.max(Math.round(EMERGENCY_FRACTION * typeCount), EMERGENCY_COUNT), (long)
+                (MAXIMUM_EMERGENCY_FRACTION * typeCount));
+        return (int) Math.ceilDiv(typeHoldoutCount * memberCount, Math.max(1, typeCount));
+    }
+}

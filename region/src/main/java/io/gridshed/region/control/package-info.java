@@ -1,5 +1,0 @@
-/** The runtime around a region's control log: appends, read barriers, region time, RPC and the local operator API. */
-@NullMarked
-package io.gridshed.region.control;
-
-import org.jspecify.annotations.NullMarked;

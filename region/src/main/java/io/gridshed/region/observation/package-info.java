@@ -1,5 +1,0 @@
-/** Queries over the observations, which are partitioned among the nodes of a cell. */
-@NullMarked
-package io.gridshed.region.observation;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The readings log of a cell: ingestion with backpressure, its state machine, retention and operator imports. */
-@NullMarked
-package io.gridshed.region.readings;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Readings on disk, in immutable files sorted by device. */
-@NullMarked
-package io.gridshed.region.readings.store;
-
-import org.jspecify.annotations.NullMarked;

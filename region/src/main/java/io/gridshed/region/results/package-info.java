@@ -1,5 +1,0 @@
-/** The regional verifier, which computes result versions and stores them in the readings log. */
-@NullMarked
-package io.gridshed.region.results;
-
-import org.jspecify.annotations.NullMarked;

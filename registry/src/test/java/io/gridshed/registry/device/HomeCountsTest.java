@@ -1,0 +1,35 @@
+package io.gridshed.registry.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.proto.cell.DeviceRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class HomeCountsTest {
+    /** Devices 0 to 199 are pairs in 100 homes, and devices 200 to 299 have no home identifier. */
+    private static DeviceTable createTable() {
+        var table = new DeviceTable();
+        for (int device = 0; device < 300; device++) {
+            String homeId = device < 200 ? "h" + device / 2 : "";
+            table.setRecord(device, DeviceRecord.newBuilder().setHomeId(homeId).build());
+        }
+        return table;
+    }
+
+    @Test
+    void countsASharedHomeOnceAndEachDeviceWithoutAHome() {
+        assertThat(HomeCounts.countHomes(createTable(), RoaringBitmap.bitmapOf(0, 1, 2, 200, 201)))
+                .isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "300, 0, 0", "300, 150, 125", "300, 300, 200", "60, 30, 25"})
+    void estimatesTheHomesOfAUniformSample(long candidateCount, long sampleCount, long expectedHomeCount) {
+        assertThat(new HomeSizes(createTable(), RoaringBitmap.bitmapOfRange(0, 300))
+                        .estimateHomes(candidateCount, sampleCount))
+                .isEqualTo(expectedHomeCount);
+    }
+}
