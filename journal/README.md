@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a design decision or a run: the problem, the options with their numbers, and what failed. An entry describes the code at its time;
-[docs/](../docs) describes the present. Release 0.1.0 is commit 36f9b54, and 0.2.0 is f594c82f.
+[docs/](../docs) describes the present. Release 0.1.0 is commit 36f9b54, 0.2.0 is f594c82f, and 0.3.0 is cae91416.
 
 ## The decisions that shape the system
 
@@ -18,6 +18,15 @@ Each entry records a design decision or a run: the problem, the options with the
 | How are a lost site and an upgrade handled? | [The archive](archive.md), [the checkpoint](upgrade-checkpoint.md) |
 
 The lists below have every entry, by subject.
+
+## Studies of 0.3.0
+
+These studies set the direction of 0.4.0. [prototypes/](prototypes) has their measurement code.
+
+- [Where the time goes in a region of 12M devices](reports/time.md)
+- [The control and state path of a large region](reports/control-path.md)
+- [The device path: profile, floors and redesign](reports/device-path.md)
+- [Design review](reports/design.md), [stress test](reports/stress.md), [equipment in the field](reports/field.md), [a new user's trial](reports/user.md)
 
 ## Audits and runs at scale
 
