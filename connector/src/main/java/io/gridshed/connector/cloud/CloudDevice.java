@@ -16,6 +16,10 @@ final class CloudDevice {
     @Nullable
     DeviceState state;
 
+    /** The last value that the vendor has listed, or null if it has listed none. */
+    @Nullable
+    Boolean isOptedOut;
+
     /** Null unless this region has enrolled the device to the connector. */
     @Nullable
     AttachedDevice attachment;
@@ -91,8 +95,7 @@ final class CloudDevice {
         findEnrolledAttachment().ifPresent(enrolled -> {
             enrolled.setExclusion(exclusion);
             enrolled.setReachable(isVendorReachable && state != null && state.isOnline());
-            if (state != null) {
-                enrolled.setOptedOut(state.isOptedOut());
+            if (isOptedOut != null) { enrolled.setOptedOut(isOptedOut);
             }
         });
     }

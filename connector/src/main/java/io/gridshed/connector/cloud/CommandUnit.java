@@ -117,7 +117,7 @@ final class CommandUnit {
         List<Directive> directives = new ArrayList<>(members.size());
         for (CloudDevice member : members) {
             member.findEnrolledAttachment()
-                    .filter(_ -> member.state == null || !member.state.isOptedOut())
+                    .filter(_ -> !Boolean.TRUE.equals(member.isOptedOut))
                     .map(findDirective)
                     .orElse(Optional.of(RELEASE))
                     .ifPresent(directives::add);

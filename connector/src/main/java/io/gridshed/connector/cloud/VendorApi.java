@@ -47,14 +47,13 @@ public interface VendorApi {
 
     /**
      * @param groupId set if the vendor commands the device only with its whole group
+     * @param isOptedOut null if the vendor does not know, which ends no opt-out
      * @param schedule the result of the commands that the vendor has accepted
      * @param isApplied whether the device has confirmed that result
      */
     record DeviceState(
             String deviceId,
-            @Nullable String groupId,
-            boolean isOnline,
-            boolean isOptedOut,
+            @Nullable String groupId, boolean isOnline, @Nullable Boolean isOptedOut,
             @Nullable Schedule schedule,
             boolean isApplied) {}
 

@@ -67,7 +67,7 @@ public final class ChargerSession {
     public ChargerSession(OcppContext context, OcppVersion version, DeviceProfile profile, SessionRuntime runtime) {
         this.context = context;
         this.runtime = runtime;
-        dialect = version.createDialect();
+        dialect = version.createDialect(profile.deviceId());
         calls = new CallChannel(runtime);
         setup = new ChargerSetup(dialect, context.readingIntervalSeconds(), outlets);
         clock = new ChargerClock(runtime);
@@ -107,7 +107,8 @@ public final class ChargerSession {
             return;
         }
         firstCallMillis = runtime.getMonotonicMillis();
-        switch (OcppMessage.parseText(text)) {
+calls.recordMessage();
+ switch (OcppMessage.parseText(text)) {
             case OcppMessage.Call call -> handleCall(call);
             case OcppMessage.CallResult result -> calls.completeCall(result.messageId(), result.payload());
             case OcppMessage.CallError error -> calls.completeCall(error.messageId(), MissingNode.getInstance());
@@ -121,10 +122,10 @@ public final class ChargerSession {
         if (isClosed) {
             return;
         }
-        if (calls.hasTimedOut()
-                || deferredResults.size() + unresolvedReports.size() > MAX_DEFERRED_RESULT_COUNT
+        boolean hasTimedOut = !calls.handleTimeouts(action -> recordProblem("unanswered_" + action));
+ if (hasTimedOut || deferredResults.size() + unresolvedReports.size() > MAX_DEFERRED_RESULT_COUNT
                 || readings.getPendingRegisterCount() > MAX_PENDING_REGISTER_COUNT) {
-            recordProblem(calls.hasTimedOut() ? "call_timeout" : "rate_limit");
+            recordProblem(hasTimedOut ? "call_timeout" : "rate_limit");
             closeSession();
             return;
         }
@@ -145,8 +146,8 @@ public final class ChargerSession {
         }
         readings.storeNextReadings(nowMillis);
         sendDeferredResults();
-        if (!exclusion.equals(reconciler.findExclusion())) {
-            exclusion = reconciler.findExclusion();
+        String currentExclusion = reconciler.findExclusion(nowMillis);
+if (!exclusion.equals(currentExclusion)) { exclusion = currentExclusion;
             device.setExclusion(exclusion);
         }
         if (isReachable != reconciler.isCurtailable(nowMillis)) {
@@ -186,7 +187,7 @@ public final class ChargerSession {
             return;
         }
         if (call.action().equals("BootNotification")) {
-            calls.discardResult();
+            calls.recordBoot();
             clock.revokeVerification();
             reconciler.forgetProfile(nowMillis);
             setup.restartSetup(dialect.parseBootNotification(call.payload()));

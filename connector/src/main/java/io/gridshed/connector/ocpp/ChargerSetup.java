@@ -101,9 +101,7 @@ final class ChargerSetup {
     private void handleListEnabled(JsonNode result) {
         if (dialect.isLocalListEnabled(result)) {
             steps.addFirst(new SetupStep(dialect.createPreAuthorizationChange(), change -> {
-                String status = change.path("status")
-                        .asText(change.findPath("attributeStatus").asText());
-                setTagAuthority(status.equals("Accepted") ? TagAuthority.LOCAL_LIST : TagAuthority.NONE);
+setTagAuthority(dialect.isPreAuthorizationAccepted(change) ? TagAuthority.LOCAL_LIST : TagAuthority.NONE);
             }));
         } else {
             setTagAuthority(TagAuthority.NONE);

@@ -1,5 +1,7 @@
 package io.gridshed.connector.ocpp;
 
+import com.google.common.primitives.Ints;
+import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -7,7 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 final class Ocpp16Dialect implements OcppDialect {
-    private static final Duration MAX_TRANSACTION_DURATION = Duration.ofDays(90);
+    private final TransactionIds transactionIds;
+
+    Ocpp16Dialect(String deviceId) {
+        transactionIds = new TransactionIds(deviceId);
+    }
 
     @Override
     public OcppRequest createSetProfile(
@@ -31,12 +37,9 @@ final class Ocpp16Dialect implements OcppDialect {
         return false;
     }
 
-    /** A transaction has begun under the connector if its identifier is from {@link #createTransactionId}. */
     @Override
-    public boolean mayReplaceTransactionProfile(@Nullable String transactionId, long nowMillis) {
-        return transactionId == null
-                || Math.abs(nowMillis / 1000 % Integer.MAX_VALUE - Long.parseLong(transactionId))
-                        > MAX_TRANSACTION_DURATION.toSeconds();
+    public boolean mayReplaceTransactionProfile(@Nullable String transactionId) {
+        return transactionId == null || !transactionIds.isOwnId(Integer.parseInt(transactionId));
     }
 
     @Override
@@ -56,7 +59,7 @@ final class Ocpp16Dialect implements OcppDialect {
 
     @Override
     public boolean hasSecondOutlet(JsonNode outletCountResult) {
-        return outletCountResult.at("/configurationKey/0/value").asInt() > 1;
+        return requireNonNullElse(Ints.tryParse(findValue(outletCountResult, "NumberOfConnectors")), 1) > 1;
     }
 
     @Override
@@ -101,7 +104,7 @@ final class Ocpp16Dialect implements OcppDialect {
 
     @Override
     public RateUnit parseRateUnitResult(JsonNode result) {
-        return RateUnit.selectUnit(result.at("/configurationKey/0/value").asText());
+        return RateUnit.selectUnit(findValue(result, "ChargingScheduleAllowedChargingRateUnit"));
     }
 
     @Override
@@ -125,7 +128,7 @@ final class Ocpp16Dialect implements OcppDialect {
 
     @Override
     public boolean isLocalListEnabled(JsonNode result) {
-        return Boolean.parseBoolean(result.at("/configurationKey/0/value").asText());
+        return Boolean.parseBoolean(findValue(result, "LocalAuthListEnabled"));
     }
 
     @Override
@@ -134,7 +137,11 @@ final class Ocpp16Dialect implements OcppDialect {
     }
 
     @Override
-    public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
+    public boolean isPreAuthorizationAccepted(JsonNode result) {
+        return result.path("status").asText().equals("Accepted");
+    }
+
+    @Override public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
         return createChange("AllowOfflineTxForUnknownId", acceptsUnknownTags);
     }
 
@@ -164,7 +171,7 @@ final class Ocpp16Dialect implements OcppDialect {
                         outletNumber,
                         null,
                         List.of(),
-                        Long.toString(createTransactionId(payload)),
+                        Integer.toString(createTransactionId(payload)),
                         /* endsTransaction= */ false);
             case "StopTransaction" ->
                 new ChargerReport(
@@ -189,9 +196,18 @@ final class Ocpp16Dialect implements OcppDialect {
         return "FormationViolation";
     }
 
-    /** The start's second gives a repeated call the same identifier in every process. */
-    private static long createTransactionId(JsonNode start) {
-        return 1 + OcppJson.parseTime(start.path("timestamp")) / 1000 % Integer.MAX_VALUE;
+    private int createTransactionId(JsonNode start) {
+        return transactionIds.createId(OcppJson.parseTime(start.path("timestamp")));
+    }
+
+    /** A result may list any keys in any order. Returns the empty string if it lacks {@code key}. */
+    private static String findValue(JsonNode result, String key) {
+        return result.path("configurationKey")
+                .valueStream()
+                .filter(item -> item.path("key").asText().equalsIgnoreCase(key))
+                .map(item -> item.path("value").asText("").strip())
+                .findFirst()
+                .orElse("");
     }
 
     private static OcppRequest createQuery(String key) {

@@ -1,5 +1,6 @@
 package io.gridshed.connector.ocpp;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -30,7 +31,7 @@ final class Ocpp201Dialect implements OcppDialect {
 
     /** This version rejects a second profile of one stack level. */
     @Override
-    public boolean mayReplaceTransactionProfile(@Nullable String transactionId, long nowMillis) {
+    public boolean mayReplaceTransactionProfile(@Nullable String transactionId) {
         return false;
     }
 
@@ -54,10 +55,8 @@ final class Ocpp201Dialect implements OcppDialect {
 
     @Override
     public boolean hasSecondOutlet(JsonNode outletCountResult) {
-        return outletCountResult
-                .at("/getVariableResult/0/attributeStatus")
-                .asText()
-                .equals("Accepted");
+        return streamAccepted(outletCountResult.path("getVariableResult"), "EVSE", "AvailabilityState")
+                .anyMatch(item -> item.at("/component/evse/id").asInt(2) > 1);
     }
 
     @Override
@@ -90,7 +89,7 @@ final class Ocpp201Dialect implements OcppDialect {
     @Override
     public ChargerModel parseModelResult(JsonNode result) {
         return new ChargerModel(
-                findValue(result, "VendorName"), findValue(result, "Model"), findValue(result, "FirmwareVersion"));
+                findValue(result, "ChargingStation", "VendorName"), findValue(result, "ChargingStation", "Model"), findValue(result, "ChargingStation", "FirmwareVersion"));
     }
 
     @Override
@@ -109,7 +108,7 @@ final class Ocpp201Dialect implements OcppDialect {
 
     @Override
     public RateUnit parseRateUnitResult(JsonNode result) {
-        return RateUnit.selectUnit(findValue(result, "RateUnit"));
+        return RateUnit.selectUnit(findValue(result, "SmartChargingCtrlr", "RateUnit"));
     }
 
     @Override
@@ -136,7 +135,7 @@ final class Ocpp201Dialect implements OcppDialect {
 
     @Override
     public boolean isLocalListEnabled(JsonNode result) {
-        return Boolean.parseBoolean(findValue(result, "Enabled"));
+        return Boolean.parseBoolean(findValue(result, "LocalAuthListCtrlr", "Enabled"));
     }
 
     @Override
@@ -145,7 +144,11 @@ final class Ocpp201Dialect implements OcppDialect {
     }
 
     @Override
-    public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
+    public boolean isPreAuthorizationAccepted(JsonNode result) {
+        return streamAccepted(result.path("setVariableResult"), "AuthCtrlr", "LocalPreAuthorize").findAny().isPresent();
+    }
+
+    @Override public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
         return createChange("AuthCtrlr", "OfflineTxForUnknownIdEnabled", acceptsUnknownTags);
     }
 
@@ -195,10 +198,16 @@ final class Ocpp201Dialect implements OcppDialect {
         return "FormatViolation";
     }
 
-    private static String findValue(JsonNode result, String variable) {
-        return result.path("getVariableResult")
-                .valueStream()
-                .filter(item -> item.at("/variable/name").asText().equalsIgnoreCase(variable))
+    /** A result may list any variables in any order, and several components have a variable of one name. */
+    private static Stream<JsonNode> streamAccepted(JsonNode items, String component, String variable) {
+        return items.valueStream()
+                .filter(item -> item.at("/component/name").asText().equalsIgnoreCase(component)
+                        && item.at("/variable/name").asText().equalsIgnoreCase(variable)
+                        && item.path("attributeStatus").asText().equals("Accepted"));
+    }
+
+    private static String findValue(JsonNode result, String component, String variable) {
+        return streamAccepted(result.path("getVariableResult"), component, variable)
                 .map(item -> item.path("attributeValue").asText(""))
                 .findFirst()
                 .orElse("");

@@ -27,7 +27,7 @@ interface OcppDialect {
     boolean requiresTransactionId();
 
     /** Returns whether the connector's profile could replace one that another management system gave the transaction. */
-    boolean mayReplaceTransactionProfile(@Nullable String transactionId, long nowMillis);
+    boolean mayReplaceTransactionProfile(@Nullable String transactionId);
 
     OcppRequest createScheduleQuery(long durationSeconds, RateUnit unit);
 
@@ -62,6 +62,8 @@ interface OcppDialect {
 
     /** Returns the call after which a charger accepts the tags of its local list without an {@code Authorize}. */
     OcppRequest createPreAuthorizationChange();
+
+ boolean isPreAuthorizationAccepted(JsonNode result);
 
     /** Returns the call that sets whether an offline charger accepts any tag. */
     OcppRequest createOfflineTagChange(boolean acceptsUnknownTags);

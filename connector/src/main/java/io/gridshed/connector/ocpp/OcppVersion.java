@@ -14,7 +14,7 @@ public enum OcppVersion {
         return subprotocol;
     }
 
-    OcppDialect createDialect() {
-        return this == V1_6 ? new Ocpp16Dialect() : new Ocpp201Dialect();
+    OcppDialect createDialect(String deviceId) {
+        return this == V1_6 ? new Ocpp16Dialect(deviceId) : new Ocpp201Dialect();
     }
 }

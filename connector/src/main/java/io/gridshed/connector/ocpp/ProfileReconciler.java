@@ -117,16 +117,21 @@ final class ProfileReconciler {
     }
 
     boolean isCurtailable(long nowMillis) {
-        return !clock.hasVerificationTimedOut() && findExclusion().isEmpty() && nowMillis >= setRetryMillis;
+        return !clock.hasVerificationTimedOut() && findExclusion(nowMillis).isEmpty();
     }
 
     /** Returns why the charger cannot be curtailed, or the empty string. */
-    String findExclusion() {
+    String findExclusion(long nowMillis) {
         if (setup.hasSeveralOutlets()) {
             return "The charger has several outlets, and only one can be metered";
         }
-        if (foreignLimits.isScheduleMissing()
-                && setup.isIdentified()
+        if (clock.isWrong() && clock.hasVerificationTimedOut()) {
+            return "The timestamps of the charger's samples lack a UTC offset, or its clock is wrong, so a profile could outlast its lease";
+        }
+        if (nowMillis < setRetryMillis) {
+            return "The charger has rejected its last SetChargingProfile";
+        }
+        if (foreignLimits.isScheduleMissing() && setup.isIdentified()
                 && !planner.needsOnlyPauses(device.findLastDirective().orElse(null), setup.getModel())) {
             return "The charger does not answer GetCompositeSchedule, so a limit above 0 A could raise another. Only a model in qualified_models gets 0 A";
         }
@@ -299,7 +304,7 @@ final class ProfileReconciler {
     private boolean mayReplaceProfile() {
         return !foreignLimits.isTransactionUnlimited()
                 && dialect.mayReplaceTransactionProfile(
-                        transaction == null ? null : transaction.id(), context.getRegionMillis());
+                        transaction == null ? null : transaction.id());
     }
 
     private boolean isTransactionIdDue(long nowMillis) {

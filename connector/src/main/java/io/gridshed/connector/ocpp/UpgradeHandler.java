@@ -1,5 +1,6 @@
 package io.gridshed.connector.ocpp;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** Checks a charger's URL, password and subprotocol, and then upgrades its connection to a WebSocket. */
 final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
-    private static final Logger LOG = LoggerFactory.getLogger(UpgradeHandler.class);
+    
     private static final String PATH_PREFIX = "/ocpp/";
     private static final String BASIC_PREFIX = "Basic ";
 
@@ -45,6 +46,7 @@ final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final OcppContext shared;
     private final ConnectionBudget<Channel> budget;
     private boolean hasRequest;
+private String requestPath = "";
 
     UpgradeHandler(OcppContext shared, ConnectionBudget<Channel> budget) {
         this.shared = shared;
@@ -59,12 +61,16 @@ final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
         hasRequest = true;
         String path = new QueryStringDecoder(request.uri()).path();
-        if (!path.startsWith(PATH_PREFIX)) {
+        requestPath = path;
+if (!path.startsWith(PATH_PREFIX)) {
             refuseRequest(context, HttpResponseStatus.NOT_FOUND, "The path must be /ocpp/DEVICE_ID");
             return;
         }
-        String deviceId = path.substring(PATH_PREFIX.length());
-        String password = parsePassword(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""), deviceId);
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        String pathId = path.substring(PATH_PREFIX.length());
+        // A charger appends a slash and its identifier to a URL that may end with a slash.
+        String deviceId = pathId.startsWith("/") && parsePassword(authorization, pathId) == null ? pathId.substring(1) : pathId;
+        String password = parsePassword(authorization, deviceId);
         OcppVersion version = selectVersion(request);
         if (version == null) {
             refuseRequest(
@@ -109,10 +115,8 @@ final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug(
-                "Closing the connection of address={} after {}",
-                context.channel().remoteAddress(),
-                cause.toString());
+        shared.metrics().counter("gridshed.ocpp.failed.handshakes").increment();
+        OcppContext.logSample("handshake", "The handshake of address={} failed: {}", context.channel().remoteAddress(), quoteText(cause.toString()));
         var _ = context.close();
     }
 
@@ -175,13 +179,19 @@ final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
                         "status",
                         status.codeAsText().toString())
                 .increment();
-        var response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(message + "\n", UTF_8));
+        OcppContext.logSample(status.toString(), "Refused the login of address={} at path={} with status={}: {}",
+ context.channel().remoteAddress(), quoteText(requestPath), status.code(), message);
+ var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(message + "\n", UTF_8));
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response, false);
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"ocpp\"");
         }
         var _ = context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** Keeps a peer's text on one line of the log. */
+    private static TextNode quoteText(String text) {
+        return new TextNode(Ascii.truncate(text, 200, "..."));
     }
 }

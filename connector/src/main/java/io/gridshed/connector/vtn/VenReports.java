@@ -52,6 +52,7 @@ record VenReports(VenResources resources, int intervalMillis) {
             VenResource resource,
             Set<String> measuredTypes,
             NavigableMap<Long, String> states,
+NavigableMap<Long, Boolean> optOuts,
             NavigableMap<Long, Integer> powerWatts,
             NavigableMap<Long, Reading> readings) {}
 
@@ -62,7 +63,7 @@ record VenReports(VenResources resources, int intervalMillis) {
      * @throws CellUnavailableException if the VEN must repeat the report
      */
     Report applyReport(Report report) throws InterruptedException {
-        Set<String> measuredTypes = new HashSet<>(UNITS.keySet());
+        Set<String> measuredTypes = new HashSet<>(List.of(OPERATING_STATE, USAGE, DEMAND));
         for (PayloadDescriptor descriptor :
                 requireNonNullElse(report.payloadDescriptors(), List.<PayloadDescriptor>of())) {
             String units = UNITS.get(descriptor.payloadType());
@@ -101,7 +102,7 @@ record VenReports(VenResources resources, int intervalMillis) {
     /** An interval without its own period follows the previous one, and has the resource's duration. */
     private Values parseResource(
             VenResource resource, ReportResource reported, Set<String> measuredTypes, long nowMillis) {
-        var values = new Values(resource, measuredTypes, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        var values = new Values(resource, measuredTypes, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
         IntervalPeriod defaults = requireNonNullElse(reported.intervalPeriod(), IntervalPeriod.EMPTY);
         long startMillis = parseStart(defaults, 0);
         for (Interval interval : reported.intervals()) {
@@ -127,13 +128,23 @@ record VenReports(VenResources resources, int intervalMillis) {
     }
 
     private void parseInterval(Interval interval, long startMillis, long endMillis, long nowMillis, Values values) {
-        Optional<String> state = findValue(interval, OPERATING_STATE).map(JsonNode::asText);
+        Optional<String> state = findMeasurement(interval, OPERATING_STATE, values).map(JsonNode::asText);
         state.ifPresent(text -> {
             checkInput(
                     text.matches("((IDLE|RUNNING)_)?(NORMAL|CURTAILED|HEIGHTENED|OPTED_OUT)|ERROR|SGD_ERROR_CONDITION"),
                     "OPERATING_STATE has an unknown value");
             values.states().put(startMillis, text);
+            if (!text.contains("ERROR")) {
+                values.optOuts().putIfAbsent(startMillis, false);
+            }
         });
+        // An unmeasured state confirms nothing and ends no opt-out. It still counts where it keeps the device out of events.
+        String reportedState = findValue(interval, OPERATING_STATE).map(JsonNode::asText).orElse("");
+        if (reportedState.endsWith("OPTED_OUT")) {
+            values.optOuts().put(startMillis, true);
+        } else if (reportedState.contains("ERROR")) {
+            values.states().put(startMillis, reportedState);
+        }
         long middleMillis = Math.min(nowMillis, (startMillis + endMillis) / 2);
         findMeasurement(interval, USAGE, values).map(VenReports::toBaseUnits).ifPresent(wattHours -> {
             checkInput(
@@ -165,13 +176,10 @@ record VenReports(VenResources resources, int intervalMillis) {
         CompletableFuture<Void> stored = readings.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : resource.attachment.storeReadings(readings);
-        return values.states().descendingMap().entrySet().stream()
-                .filter(state -> !state.getValue().contains("ERROR") && !profile.hasDeparted())
-                .findFirst()
-                .map(state -> CompletableFuture.allOf(
-                        stored,
-                        resource.attachment.reportOptOut(state.getValue().endsWith("OPTED_OUT"), state.getKey())))
-                .orElse(stored);
+        Map.Entry<Long, Boolean> optOut = values.optOuts().lastEntry();
+        return optOut == null || profile.hasDeparted()
+                ? stored
+                : CompletableFuture.allOf(stored, resource.attachment.reportOptOut(optOut.getValue(), optOut.getKey()));
     }
 
     private static long parseStart(IntervalPeriod period, long defaultMillis) {

@@ -62,6 +62,24 @@ class CloudAdapterTest {
         devices.forEach(device -> commands.attachDevice(device.getProfile()));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", \"is_opted_out\": null"})
+    void endsNoOptOutWithoutAValue(String field) throws IOException {
+        enrollDevices(1, null);
+        vendor.putState(new DeviceState("d0", null, true, true, null, true));
+        runFor(5);
+
+        vendor.putState(HttpVendorApi.MAPPER.readValue(
+                "{\"device_id\": \"d0\", \"is_online\": true" + field + "}", DeviceState.class));
+        runFor(5);
+        assertThat(devices.getFirst().isOptedOut).isTrue();
+
+        vendor.putState(new DeviceState("d0", null, true, false, null, true));
+        runFor(5);
+        assertThat(devices.getFirst().isOptedOut).isFalse();
+    }
+
+
     @Test
     void batchesLeasesByMinuteAndNeverExtendsOne() {
         enrollDevices(300, null);

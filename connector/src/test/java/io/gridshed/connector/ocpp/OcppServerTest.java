@@ -55,6 +55,7 @@ class OcppServerTest {
     101 | /ocpp/c1             | c1:6162636465666768696a6b6c6d6e6f70        | ocpp1.6
     101 | /ocpp/c1             | c1:6162636465666768696A6B6C6D6E6F70        | ocpp2.1, ocpp2.0.1
     101 | /ocpp/c1             | c1:abcdefghijklmnop                        | ocpp1.6
+    101 | /ocpp//c1            | c1:abcdefghijklmnop                        | ocpp1.6
     101 | /ocpp/c%202%2Fa+b:c  | c 2/a+b:c:00000000000000000000000000000000 | ocpp1.6
     401 | /ocpp/c1             | c 2/a+b:c:00000000000000000000000000000000 | ocpp1.6
     401 | /ocpp/c1             | c1:00000000000000000000000000000000        | ocpp1.6

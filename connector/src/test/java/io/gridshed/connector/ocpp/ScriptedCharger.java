@@ -20,6 +20,9 @@ final class ScriptedCharger implements SessionRuntime {
     /** The result of each call whose text contains the key. Any other call is not implemented. */
     final Map<String, String> resultsByCallText = new LinkedHashMap<>();
 
+    /** A call whose text contains this gets no answer. */
+    String ignoredCallText;
+
     final List<String> receivedCalls = new ArrayList<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final OcppVersion version;
@@ -83,6 +86,7 @@ final class ScriptedCharger implements SessionRuntime {
             lastResult = result.payload();
         } else if (message instanceof OcppMessage.Call) {
             receivedCalls.add(text);
+if (ignoredCallText != null && text.contains(ignoredCallText)) { return; }
             String response = resultsByCallText.entrySet().stream()
                     .filter(entry -> text.contains(entry.getKey()))
                     .findFirst()

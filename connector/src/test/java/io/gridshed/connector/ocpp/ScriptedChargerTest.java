@@ -1,5 +1,6 @@
 package io.gridshed.connector.ocpp;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.gridshed.connector.ocpp.ChargerFixture.START_MILLIS;
 import static io.gridshed.connector.ocpp.ScriptedCharger.formatSample;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,72 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ScriptedChargerTest {
     private static final long INTERVAL_MILLIS = 300_000;
 
+    @Test
+    void takesOnlyAnIdentifierThatItHasIssuedForItsOwnTransaction() {
+        long ownId = new ScriptedCharger(OcppVersion.V1_6)
+                .sendCall("StartTransaction", "{\"connectorId\":1,\"timestamp\":\"%s\"}".formatted(OcppJson.formatTime(START_MILLIS)))
+                .path("transactionId")
+                .asLong();
+
+        assertThat(findExclusionInTransaction(ownId)).isEmpty();
+        for (long foreignId : List.of(4711L, START_MILLIS / 1000 - 5400, ownId - 1, ownId + 1)) {
+            assertThat(findExclusionInTransaction(foreignId)).as("transactionId=%d", foreignId).contains("another management system");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GetConfiguration", "GetLocalListVersion", "TriggerMessage", "GetCompositeSchedule", "MeterValuesAlignedData"})
+    void configuresAChargerThatNeverAnswersAnOptionalCall(String ignoredText) {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.ignoredCallText = ignoredText;
+
+        charger.advanceSeconds(120);
+
+        assertThat(charger.receivedCalls).filteredOn(call -> call.contains(ignoredText)).hasSize(1);
+        assertThat(charger.receivedCalls).anyMatch(call -> call.contains("ClockAlignedDataInterval"));
+        assertThat(charger.sendCall("Authorize", "{\"idTag\":\"x\"}")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TriggerMessage", "GetConfiguration"})
+    void closesADeadConnectionAfterASkippedCall(String ignoredText) {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.ignoredCallText = ignoredText;
+        charger.advanceSeconds(120);
+
+        charger.ignoredCallText = "";
+
+        assertThatThrownBy(() -> charger.advanceSeconds(700)).hasMessageContaining("closed the connection");
+    }
+
+    @Test
+    void abandonsACallThatPrecedesABoot() {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.device.setDirective(Directive.createRelease(new SequenceNumber(1, 2), ""));
+        charger.ignoredCallText = "";
+        charger.advanceSeconds(3);
+        assertThat(charger.receivedCalls).singleElement().asString().contains("ClearChargingProfile");
+        charger.ignoredCallText = null;
+
+        charger.sendCall("BootNotification", "{}");
+        charger.advanceSeconds(10);
+
+        assertThat(charger.receivedCalls).anyMatch(call -> call.contains("ClockAlignedDataInterval"));
+    }
+
+    @Test
+    void namesTimestampsWithoutAnOffsetAsTheCauseOfAnExclusion() {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.resultsByCallText.put("GetCompositeSchedule", "{\"status\":\"Accepted\"}");
+
+        charger.sendCall("MeterValues", "{\"connectorId\":1,\"meterValue\":[%s]}"
+                .formatted(formatSample(charger.nowMillis, 1000, "Sample.Periodic").replace("Z", "")));
+        charger.advanceSeconds(35);
+
+        assertThat(charger.device.exclusion).contains("UTC offset");
+    }
+
+
     @ParameterizedTest
     @CsvSource({
         "V1_6, 3, true, Invalid", "V2_0_1, 3, true, Invalid",
@@ -35,19 +102,25 @@ class ScriptedChargerTest {
         charger.resultsByCallText.put(
                 "GetLocalListVersion",
                 "{\"%s\":%d}".formatted(isVersion16 ? "listVersion" : "versionNumber", listVersion));
-        charger.resultsByCallText.put("LocalAuthListEnabled", "{\"configurationKey\":[{\"value\":\"true\"}]}");
-        charger.resultsByCallText.put(
-                "LocalAuthListCtrlr",
-                "{\"getVariableResult\":[{\"variable\":{\"name\":\"Enabled\"},\"attributeValue\":\"true\"}]}");
+        charger.resultsByCallText.put("GetConfiguration", """
+                {"configurationKey":[{"key":"HeartbeatInterval","value":"300"},{"key":"LocalAuthListEnabled","value":"true"}]}""");
+        charger.resultsByCallText.put("GetVariables", formatVariables(
+                "getVariableResult",
+                formatVariable("AuthCacheCtrlr", "Enabled", "Accepted", "false"),
+                formatVariable("LocalAuthListCtrlr", "Enabled", "Accepted", "true")));
+        String status = isPreAuthorizationAccepted ? "Accepted" : "Rejected";
         charger.resultsByCallText.put(
                 "LocalPreAuthorize",
-                (isVersion16 ? "{\"status\":\"%s\"}" : "{\"setVariableResult\":[{\"attributeStatus\":\"%s\"}]}")
-                        .formatted(isPreAuthorizationAccepted ? "Accepted" : "Rejected"));
+                isVersion16 ? OcppJson.createStatus(status).toString() : formatVariables(
+                        "setVariableResult",
+                        formatVariable("AuthCtrlr", "LocalAuthorizeOffline", "Accepted", ""),
+                        formatVariable("AuthCtrlr", "LocalPreAuthorize", status, "")));
 
         JsonNode result = charger.sendCall(
                 "Authorize", "{\"idTag\":\"x\",\"idToken\":{\"idToken\":\"x\",\"type\":\"ISO14443\"}}");
 
         assertThat(result.findPath("status").asText()).isEqualTo(expectedStatus);
+assertThat(charger.device.exclusion).doesNotContain("several outlets");
         assertThat(charger.receivedCalls)
                 .filteredOn(call -> call.contains("OfflineTxForUnknownId"))
                 .singleElement()
@@ -71,7 +144,7 @@ class ScriptedChargerTest {
     void neitherCurtailsNorMixesTheMetersOfAStationWhoseEventsNameNoOutlet() {
         var charger = new ScriptedCharger(OcppVersion.V2_0_1);
         charger.resultsByCallText.put(
-                "AvailabilityState", "{\"getVariableResult\":[{\"attributeStatus\":\"Accepted\"}]}");
+                "AvailabilityState", formatVariables("getVariableResult", formatVariable("EVSE", "AvailabilityState", "Accepted", "Available")));
         charger.device.setDirective(new Directive(
                 new SequenceNumber(1, 2),
                 "E1",
@@ -177,5 +250,24 @@ class ScriptedChargerTest {
                         "{\"connectorId\":1,\"meterValue\":[%s]}"
                                 .formatted(formatSample(timeMillis, wattHours, context))))
                 .isNotNull();
+    }
+
+    private static String formatVariables(String listName, String... items) {
+        return "{\"%s\":%s}".formatted(listName, List.of(items));
+    }
+
+    private static String formatVariable(String component, String variable, String status, String value) {
+        return """
+                {"component":{"name":"%s"},"variable":{"name":"%s"},"attributeStatus":"%s","attributeValue":"%s"}""".formatted(component, variable, status, value);
+    }
+
+    /** Returns the exclusion of a charger with a limit of 16 A that connects in a transaction. */
+    private static String findExclusionInTransaction(long transactionId) {
+        var charger = new ScriptedCharger(OcppVersion.V1_6);
+        charger.resultsByCallText.put("GetCompositeSchedule", """
+                {"status":"Accepted","chargingSchedule":{"chargingSchedulePeriod":[{"startPeriod":0,"limit":16}]}}""");
+        charger.sendCall("MeterValues", "{\"connectorId\":1,\"transactionId\":%d}".formatted(transactionId));
+        charger.advanceSeconds(10);
+        return charger.device.exclusion;
     }
 }

@@ -101,6 +101,27 @@ class VtnAdapterTest {
         adapter.close();
     }
 
+    @ParameterizedTest
+    @CsvSource({"MISSING,DIRECT_READ", "BAD,DIRECT_READ", "OK,ESTIMATED"})
+    void neitherConfirmsNorEndsAnOptOutWithAnUnmeasuredState(String quality, String readingType) throws Exception {
+        curtailDevice(device, 2, 600);
+        listCurtailments();
+        postQualifiedState("RUNNING_CURTAILED", 1, quality, readingType);
+        assertThat(device.confirmedDirectives).isEmpty();
+
+        releaseDevice(device, 3);
+        listCurtailments();
+        nowMillis.addAndGet(200_000);
+        postQualifiedState("RUNNING_OPTED_OUT", 190, quality, readingType);
+        postQualifiedState("NORMAL", 195, quality, readingType);
+        assertThat(device.isOptedOut).isTrue();
+        assertThat(device.confirmedDirectives).isEmpty();
+
+        postQualifiedState("NORMAL", 200, "OK", "DIRECT_READ");
+        assertThat(device.isOptedOut).isFalse();
+    }
+
+
     @Test
     void servesAnEventWithAnAbsoluteEndAndDeletesItAtTheRelease() throws Exception {
         curtailDevice(device, 2, 630);
@@ -418,6 +439,15 @@ class VtnAdapterTest {
 
     private void postState(String resourceName, String state, int timeSeconds) throws Exception {
         sendRequest("POST", "/reports", formatReport(formatState(resourceName, state, timeSeconds)), 201);
+    }
+
+    private void postQualifiedState(String state, int timeSeconds, String quality, String readingType) throws Exception {
+        String report = """
+                {"eventID": "telemetry", "clientName": "acme",
+                 "payloadDescriptors": [{"payloadType": "OPERATING_STATE", "readingType": "%s"}],
+                 "resources": [{"resourceName": "d0", "intervals": [{"id": 0, "intervalPeriod": {"start": "%s"}, "payloads": [
+                   {"type": "OPERATING_STATE", "values": ["%s"]}, {"type": "DATA_QUALITY", "values": ["%s"]}]}]}]}""".formatted(readingType, formatTime(timeSeconds), state, quality);
+        sendRequest("POST", "/reports", report, 201);
     }
 
     private static String formatState(String resourceName, String state, int timeSeconds) {

@@ -1,5 +1,8 @@
 package io.gridshed.gateway.mqtt;
 
+import org.slf4j.event.Level;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.base.Ascii;
 import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.gateway.shard.BarrierWait;
@@ -31,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** Handles a connection until its CONNECT packet has authenticated a device, then hands it to {@link DeviceConnection}. */
 final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(LoginHandler.class);
+private static final RateLimiter WARNING_LIMITER = RateLimiter.create(0.1);
 
     /** Replaces a longer keep alive, and 0, so that the connections of vanished devices end. */
     private static final int MAX_KEEP_ALIVE_SECONDS = 600;
@@ -145,8 +149,8 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug(
-                "Closing the MQTT connection from address={}", context.channel().remoteAddress(), cause);
+        shared.counters().incrementCount(GatewayCounter.MQTT_HANDSHAKES_FAILED);
+LOG.atLevel(WARNING_LIMITER.tryAcquire() ? Level.WARN : Level.DEBUG).log("The MQTT handshake of address={} failed: {}", context.channel().remoteAddress(), Ascii.truncate(cause.toString(), 200, "..."));
         var _ = context.close();
     }
 

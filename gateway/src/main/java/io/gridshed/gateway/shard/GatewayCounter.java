@@ -30,7 +30,8 @@ public enum GatewayCounter {
     MESSAGES_OVERFLOWED,
     MESSAGES_FAILED,
     WRITES_DROPPED,
-    MQTT_CONNECTIONS_REFUSED;
+    MQTT_HANDSHAKES_FAILED,
+ MQTT_CONNECTIONS_REFUSED;
 
     public String getMetricName() {
         return "gridshed.gateway." + name().toLowerCase(Locale.ROOT).replace('_', '.');

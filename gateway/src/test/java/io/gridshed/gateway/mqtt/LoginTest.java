@@ -1,5 +1,6 @@
 package io.gridshed.gateway.mqtt;
 
+import javax.net.ssl.SSLException;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_ACCEPTED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
@@ -41,6 +42,17 @@ class LoginTest {
             () -> new ConnectionBudget.Limits(100, 100), Duration.ofSeconds(15), () -> 0, connection -> {
                 var _ = connection.close();
             });
+
+    @Test
+    void countsAFailedHandshake() {
+        EmbeddedChannel channel = openChannel();
+
+        channel.pipeline().fireExceptionCaught(new SSLException("not an SSL/TLS record"));
+
+        assertThat(channel.isOpen()).isFalse();
+        assertThat(gateway.getCore().getCounters().getCount(GatewayCounter.MQTT_HANDSHAKES_FAILED)).isOne();
+    }
+
 
     @Test
     void judgesNoKeyBeforeItHasCaughtUp() {

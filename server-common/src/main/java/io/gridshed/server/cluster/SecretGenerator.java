@@ -160,7 +160,7 @@ public final class SecretGenerator {
         String host = process.publicHost();
         issueCertificate(
                 secrets,
-                new ConnectorIdentity(connectorName, process.id()).toSubject(),
+                new ConnectorIdentity(connectorName, process.id()).toSubject(host),
                 host.equals(ClusterLayout.LOOPBACK_ADDRESS) ? List.of(host, "localhost") : List.of(host),
                 secrets.getConnectorCertificateFile(process.id()),
                 secrets.getConnectorKeyFile(process.id()),

@@ -1,5 +1,6 @@
 package io.gridshed.server.rpc;
 
+import javax.naming.ldap.Rdn;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.client.config.ConnectorConfig;
@@ -13,11 +14,12 @@ import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
-/** A connector process, as its certificate names it. The subject has no common name, so no port takes it for a node. */
+/** A connector process, as its certificate names it. The subject does not start with a common name, so no port takes it for a node. */
 public record ConnectorIdentity(String connectorName, String processId) {
     static final Context.Key<ConnectorIdentity> CALLER_KEY = Context.key("connector");
 
-    private static final Pattern SUBJECT = Pattern.compile("UID=([a-z0-9-]+),OU=([a-z0-9-]+)");
+    private static final Pattern SUBJECT = Pattern.compile("UID=([a-z0-9-]+),OU=([a-z0-9-]+)(,CN=[^,]+)?");
+private static final int MAX_COMMON_NAME_LENGTH = 64;
 
     /** Returns the caller of the present call to a method for connectors. */
     public static ConnectorIdentity getCaller() {
@@ -36,8 +38,10 @@ public record ConnectorIdentity(String connectorName, String processId) {
         }
     }
 
-    public X500Principal toSubject() {
-        return new X500Principal("UID=" + processId + ",OU=" + connectorName);
+    /** A charger compares the common name with the host that it has dialed. */
+public X500Principal toSubject(String publicHost) {
+String commonName = publicHost.length() > MAX_COMMON_NAME_LENGTH ? "" : ",CN=" + Rdn.escapeValue(publicHost);
+return new X500Principal("UID=" + processId + ",OU=" + connectorName + commonName);
     }
 
     boolean isListed(List<ConnectorConfig> connectors) {
