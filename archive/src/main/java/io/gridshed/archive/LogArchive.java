@@ -1,5 +1,7 @@
 package io.gridshed.archive;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -138,10 +140,16 @@ public final class LogArchive {
     }
 
     List<Long> listSequences(long afterSequence) throws IOException {
-        return store.listNames(name + "/records", formatSequence(afterSequence)).stream()
+        List<Long> sequences = store.listNames(name + "/records", formatSequence(afterSequence)).stream()
                 .filter(RECORD_NAME.asMatchPredicate())
                 .map(Long::valueOf)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (!store.hasCurrentListings()) {
+            for (long next = Iterables.getLast(sequences, afterSequence) + 1; store.readObject(formatRecordKey(next)).isPresent(); next++) {
+                sequences.add(next);
+            }
+        }
+        return sequences;
     }
 
     void deleteRecord(long sequence) throws IOException {

@@ -1,5 +1,11 @@
 package io.gridshed.archive;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import software.amazon.awssdk.core.SdkResponse;
+import java.time.format.DateTimeParseException;
+import java.time.format.DateTimeFormatter;
+import java.util.Objects;
+import java.util.Arrays;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,13 +37,26 @@ public final class S3Store implements ObjectStore {
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(45);
-    private static final String PROBE_KEY = "conditional-write-probe";
+    private static final int MAX_CONFLICT_COUNT = 5;
+private static final Duration CONFLICT_DELAY = Duration.ofMillis(50);
+
+/** The header {@code Date} has whole seconds, and takes a while to arrive. */
+private static final Duration MIN_CLOCK_OFFSET = Duration.ofSeconds(2);
+
+private static final String PROBE_KEY = "conditional-write-probe";
 
     private final Location location;
     private final S3Client client;
     private volatile boolean hasConditionalWrites;
 
-    /** @param prefix empty, or ends with a slash */
+    private enum PutOutcome {
+CREATED,
+EXISTS,
+/** An earlier attempt of the same call may have created the object. */
+EXISTS_AFTER_RETRY
+}
+
+/** @param prefix empty, or ends with a slash */
     public record Location(URI endpoint, String region, String bucket, String prefix) {}
 
     /** The client uses only these arguments: it reads no profile, and asks no metadata service. */
@@ -69,13 +88,16 @@ public final class S3Store implements ObjectStore {
         if (!hasConditionalWrites) {
             // A server that ignores the condition would let two writers overwrite each other's records.
             putIfAbsent(PROBE_KEY, new byte[1]);
-            if (putIfAbsent(PROBE_KEY, new byte[1])) {
+            if (putIfAbsent(PROBE_KEY, new byte[1]) == PutOutcome.CREATED) {
                 throw new IOException(
                         "endpoint=" + location.endpoint() + " ignores If-None-Match, which the archive requires");
             }
             hasConditionalWrites = true;
         }
-        return putIfAbsent(key, content);
+        PutOutcome outcome = putIfAbsent(key, content);
+        return outcome == PutOutcome.CREATED
+                || (outcome == PutOutcome.EXISTS_AFTER_RETRY
+                        && readObject(key).filter(stored -> Arrays.equals(stored, content)).isPresent());
     }
 
     @Override
@@ -93,17 +115,36 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Instant readCreationTime(String key) throws IOException {
-        // A listing needs no other operation than those that the archive requires.
-        return callServer(
-                        key,
-                        () -> client.listObjectsV2(request -> request.bucket(location.bucket())
-                                .prefix(location.prefix() + key)
-                                .maxKeys(1)))
-                .contents()
+        // A listing needs no other operation than those that the archive requires. Any of its pages may be empty.
+        Optional<Instant> listedTime = callServer(key, () -> client
+                .listObjectsV2Paginator(request -> request.bucket(location.bucket()).prefix(location.prefix() + key).maxKeys(1))
                 .stream()
-                .map(S3Object::lastModified)
+                .filter(page -> !page.contents().isEmpty())
                 .findFirst()
-                .orElseThrow(() -> new DamagedArchiveException("object=" + key + " is missing"));
+                .map(page -> page.contents().getFirst().lastModified().minus(measureClockOffset(page))));
+        if (listedTime.isEmpty() && readObject(key).isEmpty()) {
+            throw new DamagedArchiveException("object=" + key + " is missing");
+        }
+        // An object that is not listed yet is new.
+        return listedTime.orElseGet(Instant::now);
+    }
+
+    /** Returns how far the server's clock is ahead of this process's. */
+    private static Duration measureClockOffset(SdkResponse response) {
+        return response.sdkHttpResponse()
+                .firstMatchingHeader("Date")
+                .flatMap(S3Store::parseDate)
+                .map(serverTime -> Duration.between(Instant.now(), serverTime))
+                .filter(offset -> offset.abs().compareTo(MIN_CLOCK_OFFSET) >= 0)
+                .orElse(Duration.ZERO);
+    }
+
+    private static Optional<Instant> parseDate(String text) {
+        try {
+            return Optional.of(DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from));
+        } catch (DateTimeParseException _) {
+            return Optional.empty();
+        }
     }
 
     @Override
@@ -125,7 +166,9 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
-    public void deleteObject(String key) throws IOException {
+public boolean hasCurrentListings() { return false; }
+
+@Override public void deleteObject(String key) throws IOException {
         callServer(
                 key,
                 () -> client.deleteObject(
@@ -137,21 +180,27 @@ public final class S3Store implements ObjectStore {
         client.close();
     }
 
-    private boolean putIfAbsent(String key, byte[] content) throws IOException {
+    /** A server answers 409 while another conditional write of {@code key} is in progress, and expects a repetition. */
+    private PutOutcome putIfAbsent(String key, byte[] content) throws IOException {
         return callServer(key, () -> {
-            try {
-                client.putObject(
-                        request -> request.bucket(location.bucket())
-                                .key(location.prefix() + key)
-                                .ifNoneMatch("*")
-                                .contentMD5(computeContentMd5(content)),
-                        RequestBody.fromBytes(content));
-                return true;
-            } catch (S3Exception e) {
-                if (e.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
-                    throw e;
+            for (int conflictCount = 0; ; conflictCount++) {
+                try {
+                    client.putObject(
+                            request -> request.bucket(location.bucket())
+                                    .key(location.prefix() + key)
+                                    .ifNoneMatch("*")
+                                    .contentMD5(computeContentMd5(content)),
+                            RequestBody.fromBytes(content));
+                    return PutOutcome.CREATED;
+                } catch (S3Exception e) {
+                    if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+                        return conflictCount == 0 && Objects.equals(e.numAttempts(), 1) ? PutOutcome.EXISTS : PutOutcome.EXISTS_AFTER_RETRY;
+                    }
+                    if (e.statusCode() != HttpURLConnection.HTTP_CONFLICT || conflictCount == MAX_CONFLICT_COUNT) {
+                        throw e;
+                    }
+                    Uninterruptibles.sleepUninterruptibly(CONFLICT_DELAY.multipliedBy(1L << conflictCount));
                 }
-                return false;
             }
         });
     }
