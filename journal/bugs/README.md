@@ -36,9 +36,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A charger accepted every RFID tag](charger-accepts-every-tag.md)
 - [A charger confirms its release, and its exemption stays pending](unreachable-confirmation-dropped.md)
 - [A charger got no command after a cancel and another event's takeover](withheld-directive-loses-its-wake-up.md)
+- [A charger that ignored one call reconnected without end, and lost chargers showed no cause](unanswered-call-loops.md)
 - [A charger that reconnected after its release stayed at 0 A](reconnected-charger-not-resumed.md)
 - [A charger whose state was delayed stayed at its resuming limit](delayed-state-prolongs-resume.md)
 - [A charger without a composite schedule got a limit above its default](charger-without-schedule-exceeds-default.md)
+- [A charger's results were read by index](charger-results-read-by-index.md)
 - [A charger's samples were acknowledged and lost](charger-samples-acknowledged-and-lost.md)
 - [A command that arrived late could break a rest or a season's count](late-command-exceeds-limit.md)
 - [A command that never arrived earned the credits](command-that-never-arrived-earns-credit.md)
@@ -62,6 +64,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A daily total or an empty temperature refused a whole file](daily-totals-and-weather-gaps-refuse-file.md)
 - [A delayed report outranked one that was taken under a later command](delayed-report-outranks-newer-state.md)
 - [A device could set the store's marker bits](device-sets-reading-markers.md)
+- [A device file's protection in unknown words was ignored](protection-in-unknown-words.md)
 - [A device file's protective marks were ignored, although f5ea7f3c had refused them](protective-marks-no-longer-recognized.md)
 - [A device that had opted out took another program's premises energy](premises-split-scales-uncurtailed-time.md)
 - [A device that had returned was shown as curtailed in a ramp](confirmation-without-measurement.md)
@@ -255,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A second restore of the center dropped undelivered exemptions](second-restore-drops-exemptions.md)
 - [A second restore returns discarded readings to other devices](second-lossy-restore-returns-readings.md)
 - [A second upgrade is taken for old disks](second-upgrade-restores-abandoned-history.md)
+- [A sign-in did not check that the provider had asked for credentials](sign-in-ignores-auth-time.md)
 - [A sign-in ended after 4 minutes, and outlived its sign-out](sign-on-ends-early-and-outlives-sign-out.md)
 - [A simulator loop that fell behind never caught up](simulator-receive-livelock.md)
 - [A site's only voter could not be replaced](sole-voter-cannot-be-replaced.md)
@@ -287,6 +291,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A valid key gets the refusal that the protocol calls certain](valid-key-refused-as-certain.md)
 - [A vehicle never charged again after a cancel](suspended-charger-not-resumed.md)
 - [A vendor's outage makes an event replace its shed](vendor-outage-replaces-shed.md)
+- [A vendor's placeholder ended an opt-out](placeholder-state-ends-opt-out.md)
 - [A vendor's usage is lost, or a placeholder is paid](vendor-usage-gaps-and-placeholders.md)
 - [A very large decrease settles slowly (open)](large-decrease-settles-slowly.md)
 - [A viewer learns who is exempt](viewer-learns-who-is-exempt.md)
@@ -316,6 +321,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An added region had a ramp share of 1 W a minute](added-region-has-no-ramp-share.md)
 - [An added voter became ready only after an append's timeout](added-voter-waits-for-timeout.md)
 - [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
+- [An ambiguous row of a medical list was guessed, and could lose its home or exempt another](guessed-exemptions-replaced-by-refusal.md)
 - [An amend changed more than it named](amend-changes-more-than-it-names.md)
 - [An amend in a gap ended all later steps](amend-in-gap-stops-event.md)
 - [An amend made an emergency miss its handover](handover-missed-after-amend.md)
@@ -340,6 +346,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An empty row in the hour that spring skips refused the file](empty-row-in-skipped-hour.md)
 - [An endless OpenADR schedule with pauses was refused](endless-openadr-schedule-refused.md)
 - [An equal energy was flagged as a conflict](equal-energy-flagged-as-conflict.md)
+- [An event deleted the limit of another system's transaction](foreign-transaction-identifier.md)
 - [An event deleted the limit that protects a charger's circuit](installed-charger-limit-deleted.md)
 - [An event for a cut-off region's feeder was accepted](feeder-of-cut-off-region.md)
 - [An event identifier that was used again after a restore blocked every later statement](reused-event-identifier-blocks-statements.md)
@@ -480,6 +487,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Result requests hung if only the readings log's leader had no route to the center](readings-leader-without-route.md)
 - [Result rows told the role `settlement` who is exempt](result-rows-name-exemptions.md)
 - [Rounding qualified a model that never ends a profile, and failed a correct one](register-noise-qualifies-charger.md)
+- [Rows above the header were skipped as titles](rows-above-the-header.md)
 - [Scenarios dropped promises, and limits were loosened after failures](scenarios-drop-promises.md)
 - [Scheduled events each got a feeder's whole limit](scheduled-events-each-get-a-feeders-limit.md)
 - [Scheduled events showed capacity that they would not have](scheduled-events-share-capacity.md)
@@ -500,6 +508,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The OpenADR server curtailed renamed groups under their former names](renamed-groups-curtail-exempt-home.md)
 - [The agent's MQTT backoff delays a cancel](mqtt-backoff-delays-cancel.md)
 - [The approver's review of an amend lacked its author's critical warnings](approver-review-omits-region-warnings.md)
+- [The archive assumed more of S3 than its reference says](s3-listings-clocks-and-conflicts.md)
 - [The audit log omitted devices, and requests for a regional result](audit-log-omits-devices.md)
 - [The audit log showed a rejected request as done](audit-log-shows-held-request-as-done.md)
 - [The audit passed exports with added rows](audit-accepts-added-rows.md)

@@ -68,9 +68,9 @@ public final class Archiver {
 
     private long endChangeNanos;
     /** The last sequence that another writer has taken first. */
-private long takenSequence;
+    private long takenSequence;
 
-private boolean isEndStale = true;
+    private boolean isEndStale = true;
     private volatile Finding finding = new Finding(ArchiverState.STARTING, "");
     private volatile boolean isSnapshotDue;
 
@@ -296,15 +296,18 @@ private boolean isEndStale = true;
         long startNanos = environment.ticker().read();
         isEndStale = true;
         if (!archive.createRecord(record)) {
-long sequence = record.getHead().getSequence();
-if (sequence == takenSequence) {
-// The caller waits before its next attempt.
-throw new IOException("The store refuses a record with sequence=%d as existing, but does not return it".formatted(sequence));
-}
-takenSequence = sequence;
-return false;
-}
-if (hasElapsed(endReadNanos, HEAD_VALIDITY)) { return false; }
+            long sequence = record.getHead().getSequence();
+            if (sequence == takenSequence) {
+                // The caller waits before its next attempt.
+                throw new IOException("The store refuses a record with sequence=%d as existing, but does not return it"
+                        .formatted(sequence));
+            }
+            takenSequence = sequence;
+            return false;
+        }
+        if (hasElapsed(endReadNanos, HEAD_VALIDITY)) {
+            return false;
+        }
         setEnd(new LogArchive.End(record.getHead()), startNanos);
         acceptEnd(/* needsSnapshot= */ false);
         return true;

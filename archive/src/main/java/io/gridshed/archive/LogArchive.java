@@ -1,7 +1,5 @@
 package io.gridshed.archive;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -11,9 +9,11 @@ import io.gridshed.archive.proto.ArchiveRecord;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The records and chunks of one log in an {@link ObjectStore}. Thread-safe. */
 public final class LogArchive {
@@ -145,7 +145,9 @@ public final class LogArchive {
                 .map(Long::valueOf)
                 .collect(Collectors.toCollection(ArrayList::new));
         if (!store.hasCurrentListings()) {
-            for (long next = Iterables.getLast(sequences, afterSequence) + 1; store.readObject(formatRecordKey(next)).isPresent(); next++) {
+            for (long next = Iterables.getLast(sequences, afterSequence) + 1;
+                    store.readObject(formatRecordKey(next)).isPresent();
+                    next++) {
                 sequences.add(next);
             }
         }

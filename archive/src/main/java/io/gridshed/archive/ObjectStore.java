@@ -16,9 +16,11 @@ public interface ObjectStore extends ObjectReader, AutoCloseable {
     List<String> listNames(String directory, String afterName) throws IOException;
 
     /** Returns false if {@link #listNames} may omit a new object that {@link #readObject} already returns. */
-default boolean hasCurrentListings() { return true; }
+    default boolean hasCurrentListings() {
+        return true;
+    }
 
-/** Does nothing if {@code key} does not exist. */
+    /** Does nothing if {@code key} does not exist. */
     void deleteObject(String key) throws IOException;
 
     @Override

@@ -1,25 +1,25 @@
 package io.gridshed.archive;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import software.amazon.awssdk.core.SdkResponse;
-import java.time.format.DateTimeParseException;
-import java.time.format.DateTimeFormatter;
-import java.util.Objects;
-import java.util.Arrays;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -38,25 +38,25 @@ public final class S3Store implements ObjectStore {
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(45);
     private static final int MAX_CONFLICT_COUNT = 5;
-private static final Duration CONFLICT_DELAY = Duration.ofMillis(50);
+    private static final Duration CONFLICT_DELAY = Duration.ofMillis(50);
 
-/** The header {@code Date} has whole seconds, and takes a while to arrive. */
-private static final Duration MIN_CLOCK_OFFSET = Duration.ofSeconds(2);
+    /** The header {@code Date} has whole seconds, and takes a while to arrive. */
+    private static final Duration MIN_CLOCK_OFFSET = Duration.ofSeconds(2);
 
-private static final String PROBE_KEY = "conditional-write-probe";
+    private static final String PROBE_KEY = "conditional-write-probe";
 
     private final Location location;
     private final S3Client client;
     private volatile boolean hasConditionalWrites;
 
     private enum PutOutcome {
-CREATED,
-EXISTS,
-/** An earlier attempt of the same call may have created the object. */
-EXISTS_AFTER_RETRY
-}
+        CREATED,
+        EXISTS,
+        /** An earlier attempt of the same call may have created the object. */
+        EXISTS_AFTER_RETRY
+    }
 
-/** @param prefix empty, or ends with a slash */
+    /** @param prefix empty, or ends with a slash */
     public record Location(URI endpoint, String region, String bucket, String prefix) {}
 
     /** The client uses only these arguments: it reads no profile, and asks no metadata service. */
@@ -97,7 +97,9 @@ EXISTS_AFTER_RETRY
         PutOutcome outcome = putIfAbsent(key, content);
         return outcome == PutOutcome.CREATED
                 || (outcome == PutOutcome.EXISTS_AFTER_RETRY
-                        && readObject(key).filter(stored -> Arrays.equals(stored, content)).isPresent());
+                        && readObject(key)
+                                .filter(stored -> Arrays.equals(stored, content))
+                                .isPresent());
     }
 
     @Override
@@ -116,12 +118,16 @@ EXISTS_AFTER_RETRY
     @Override
     public Instant readCreationTime(String key) throws IOException {
         // A listing needs no other operation than those that the archive requires. Any of its pages may be empty.
-        Optional<Instant> listedTime = callServer(key, () -> client
-                .listObjectsV2Paginator(request -> request.bucket(location.bucket()).prefix(location.prefix() + key).maxKeys(1))
-                .stream()
-                .filter(page -> !page.contents().isEmpty())
-                .findFirst()
-                .map(page -> page.contents().getFirst().lastModified().minus(measureClockOffset(page))));
+        Optional<Instant> listedTime = callServer(
+                key,
+                () -> client
+                        .listObjectsV2Paginator(request -> request.bucket(location.bucket())
+                                .prefix(location.prefix() + key)
+                                .maxKeys(1))
+                        .stream()
+                        .filter(page -> !page.contents().isEmpty())
+                        .findFirst()
+                        .map(page -> page.contents().getFirst().lastModified().minus(measureClockOffset(page))));
         if (listedTime.isEmpty() && readObject(key).isEmpty()) {
             throw new DamagedArchiveException("object=" + key + " is missing");
         }
@@ -166,9 +172,12 @@ EXISTS_AFTER_RETRY
     }
 
     @Override
-public boolean hasCurrentListings() { return false; }
+    public boolean hasCurrentListings() {
+        return false;
+    }
 
-@Override public void deleteObject(String key) throws IOException {
+    @Override
+    public void deleteObject(String key) throws IOException {
         callServer(
                 key,
                 () -> client.deleteObject(
@@ -194,7 +203,9 @@ public boolean hasCurrentListings() { return false; }
                     return PutOutcome.CREATED;
                 } catch (S3Exception e) {
                     if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
-                        return conflictCount == 0 && Objects.equals(e.numAttempts(), 1) ? PutOutcome.EXISTS : PutOutcome.EXISTS_AFTER_RETRY;
+                        return conflictCount == 0 && Objects.equals(e.numAttempts(), 1)
+                                ? PutOutcome.EXISTS
+                                : PutOutcome.EXISTS_AFTER_RETRY;
                     }
                     if (e.statusCode() != HttpURLConnection.HTTP_CONFLICT || conflictCount == MAX_CONFLICT_COUNT) {
                         throw e;

@@ -59,7 +59,10 @@ final class FakeS3Server implements Closeable {
     }
 
     S3Store openStore() {
-        return new S3Store(new S3Store.Location(URI.create("http://127.0.0.1:" + listener.getLocalPort()), "local", "bucket", ""), "id", "secret");
+        return new S3Store(
+                new S3Store.Location(URI.create("http://127.0.0.1:" + listener.getLocalPort()), "local", "bucket", ""),
+                "id",
+                "secret");
     }
 
     @Override
@@ -72,22 +75,33 @@ final class FakeS3Server implements Closeable {
         var requestLine = Splitter.on(' ').splitToList(input.readLine());
         Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (String line = input.readLine(); !line.isEmpty(); line = input.readLine()) {
-            headers.put(line.substring(0, line.indexOf(':')), line.substring(line.indexOf(':') + 1).strip());
+            headers.put(
+                    line.substring(0, line.indexOf(':')),
+                    line.substring(line.indexOf(':') + 1).strip());
         }
         CharBuffer body = CharBuffer.allocate(Integer.parseInt(headers.getOrDefault("Content-Length", "0")));
         while (body.hasRemaining() && input.read(body) >= 0) {}
         URI uri = URI.create(requestLine.get(1));
         String key = uri.getPath().replaceFirst("/bucket/?", "");
         Response response = switch (requestLine.getFirst()) {
-            case "PUT" -> putObject(key, headers.containsKey("x-amz-decoded-content-length") ? decodeChunk(body.flip().toString()) : body.flip().toString());
+            case "PUT" ->
+                putObject(
+                        key,
+                        headers.containsKey("x-amz-decoded-content-length")
+                                ? decodeChunk(body.flip().toString())
+                                : body.flip().toString());
             case "DELETE" -> new Response(objects.remove(key) == null ? 204 : 200, "");
             default -> key.isEmpty() ? listObjects(uri.getRawQuery()) : getObject(key);
         };
-        socket.getOutputStream().write("HTTP/1.1 %d Status\r\nDate: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
-                .formatted(response.statusCode(),
-                        DateTimeFormatter.RFC_1123_DATE_TIME.format(Instant.now().plus(clockOffset).atOffset(ZoneOffset.UTC)),
-                        response.body().length(), response.body())
-                .getBytes(ISO_8859_1));
+        socket.getOutputStream()
+                .write("HTTP/1.1 %d Status\r\nDate: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(
+                                response.statusCode(),
+                                DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                                        Instant.now().plus(clockOffset).atOffset(ZoneOffset.UTC)),
+                                response.body().length(),
+                                response.body())
+                        .getBytes(ISO_8859_1));
     }
 
     /** The objects of these tests fit one signed chunk. */
@@ -102,7 +116,8 @@ final class FakeS3Server implements Closeable {
         if (statusCode == 409) {
             return Response.createError(409, "ConditionalRequestConflict");
         }
-        boolean isCreated = !refusesEveryPut && objects.putIfAbsent(key, new StoredObject(content.getBytes(ISO_8859_1), Instant.now())) == null;
+        boolean isCreated = !refusesEveryPut
+                && objects.putIfAbsent(key, new StoredObject(content.getBytes(ISO_8859_1), Instant.now())) == null;
         if (statusCode == 500) {
             return Response.createError(500, "InternalError");
         }
@@ -111,17 +126,23 @@ final class FakeS3Server implements Closeable {
 
     private Response getObject(String key) {
         StoredObject object = objects.get(key);
-        return object == null ? Response.createError(404, "NoSuchKey") : new Response(200, new String(object.content(), ISO_8859_1));
+        return object == null
+                ? Response.createError(404, "NoSuchKey")
+                : new Response(200, new String(object.content(), ISO_8859_1));
     }
 
     private Response listObjects(String rawQuery) {
-        Map<String, String> query = Maps.transformValues(Splitter.on('&').withKeyValueSeparator('=').split(rawQuery), value -> URLDecoder.decode(value, UTF_8));
+        Map<String, String> query = Maps.transformValues(
+                Splitter.on('&').withKeyValueSeparator('=').split(rawQuery), value -> URLDecoder.decode(value, UTF_8));
         String contents = hasEmptyFirstPage && !query.containsKey("continuation-token")
                 ? "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
                 : objects.tailMap(query.getOrDefault("start-after", ""), false).entrySet().stream()
-                        .filter(entry -> entry.getKey().startsWith(query.get("prefix")) && !entry.getValue().creationTime().isAfter(listedUntil))
+                        .filter(entry -> entry.getKey().startsWith(query.get("prefix"))
+                                && !entry.getValue().creationTime().isAfter(listedUntil))
                         .map(entry -> "<Contents><Key>%s</Key><LastModified>%s</LastModified></Contents>"
-                                .formatted(entry.getKey(), entry.getValue().creationTime().plus(clockOffset)))
+                                .formatted(
+                                        entry.getKey(),
+                                        entry.getValue().creationTime().plus(clockOffset)))
                         .collect(Collectors.joining());
         return new Response(200, "<ListBucketResult>" + contents + "</ListBucketResult>");
     }

@@ -38,9 +38,11 @@ class S3QuirkTest {
     void readsTheCreationTimeAfterAnEmptyPageAndCorrectsTheServersClock(int offsetSeconds) throws IOException {
         server.hasEmptyFirstPage = true;
         server.clockOffset = Duration.ofSeconds(offsetSeconds);
-        server.objects.put("key", new FakeS3Server.StoredObject(new byte[1], Instant.now().minusSeconds(3600)));
+        server.objects.put(
+                "key", new FakeS3Server.StoredObject(new byte[1], Instant.now().minusSeconds(3600)));
 
-        assertThat(store.readCreationTime("key")).isCloseTo(Instant.now().minusSeconds(3600), within(Duration.ofSeconds(60)));
+        assertThat(store.readCreationTime("key"))
+                .isCloseTo(Instant.now().minusSeconds(3600), within(Duration.ofSeconds(60)));
     }
 
     @ParameterizedTest
@@ -73,6 +75,7 @@ class S3QuirkTest {
         replica.archiveEntries("first", 1, Duration.ofSeconds(3));
         server.refusesEveryPut = true;
 
-        assertThatThrownBy(() -> replica.archiveEntries("second", 1, Duration.ofSeconds(3))).hasMessageContaining("does not return it");
+        assertThatThrownBy(() -> replica.archiveEntries("second", 1, Duration.ofSeconds(3)))
+                .hasMessageContaining("does not return it");
     }
 }

@@ -29,8 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of devices and medical lists that depend on the registry's state, and could drop a protection. */
 class ProtectiveImportTest {
@@ -104,34 +104,77 @@ class ProtectiveImportTest {
                 "Name,home_id,Account\n\"Doe, h1\", 4711, \n",
                 "Name,home_id,Account\n\"Doe, H1\",4711,\n",
                 "Name,Phone,home_id,Account\n\"Doe, 555\",h1,h2,\n",
-                "home_id,Name,Equipment,until,Certified\nh1,\"Doe,Ventilator\",,2020-06-30,\n"
+                "home_id,Name,Equipment,until,Certified\nh1,\"Doe,Ventilator\",,2020-06-30,\n",
+                "home_id,Name,Equipment,until,Certified\nh1,\"Doe,Ventilator\",,2020-06-30,\nh2,\"Roe, Jo\",CPAP,,2020-01-01\n",
+                "home_id,Name,Equipment,until,Review\nh1,\"Doe,Ventilator\",,2091-06-30,\n",
+                "Name,home_id,Account\n\"Doe, 1002\",2002,\nRoe,1001,2001\n",
+                "Name,home_id,Account\n\"Doe, 1002\",2002,\nRoe,1001,\n",
+                "Name,Phone,home_id,Account\n\"Doe,none\",1002,2002,\nRoe,,1001,2001\n",
+                "Home ID,Reason,,\nh708,a,h709,b\n",
+                "Home ID,Reason,Neighbor\nh708,a,H1\n",
+                "Home ID,Reason\nh708,oxygen; d1\n",
+                "Home ID,Reason\nh708 & h1,oxygen\n",
+                "Medical list\nh709,dialysis\nHome ID,Reason\nh708,oxygen\n",
+                "Medical list\nAlso:,h1\nHome ID,Reason\nh708,oxygen\n"
             })
-    void protectsAnEnrolledHomeThatARowNamesWithoutItsQuotes(String list) throws IOException {
-        ExemptionImportReport report = importExemptions(services, list);
+    void refusesALineThatMayHideAHome(String list) throws IOException {
+        importDevices(services, DEVICE_HEADER + "d3,north,thermostat,3,2002");
 
-        assertThat(report.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
-        assertThat(report.ambiguousLines()).containsExactly(2L);
-        assertThat(cluster.north.isExempt("d1")).isTrue();
-        assertThat(importExemptions(services, list).newCount()).isZero();
+        assertThatThrownBy(() -> importExemptions(services, list)).hasMessageContaining("line 2:");
+
+        cluster.awaitConvergence();
+        assertThat(cluster.north.state.streamRestrictions()).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"h2,Roe,CPAP,,", "h2,Roe,CPAP,,2020-01-01", "h2,Roe,CPAP,2091-06-30,2020-01-01"})
-    void protectsAHomeWhoseQuotesMayMoveAPastDateIntoItsEnd(String ordinaryRow) throws IOException {
-        String list =
-                "home_id,Name,Equipment,until,Certified\n" + ordinaryRow + "\nh1,\"Doe,Ventilator\",,2020-06-30,\n";
+    @CsvSource(
+            delimiter = '#',
+            value = {
+                "Address,home_id,Notes\\n\"12 Main St, 02134\",10035,\\n # {exact_quotes: true}",
+                "home_id,Neighbor\\n10035,h1\\n # {columns: {\"Neighbor\": ignore}}",
+                "2027\\nhome_id\\n10035\\n # {header_line: 2}"
+            })
+    void importsARefusedListWithTheMappingOfItsError(String escapedList, String mapping) throws IOException {
+        String list = escapedList.translateEscapes();
+        assertThatThrownBy(() -> importExemptions(services, list)).hasMessageEndingWith(mapping);
 
-        assertThat(importExemptions(services, list).ambiguousLines()).containsExactly(3L);
-        assertThat(cluster.north.isExempt("d1")).isTrue();
+        importExemptions(
+                services,
+                RegistryCluster.createUpload(
+                        createCaller(), "list.csv", list, Mappers.YAML.readValue(mapping, ColumnMapping.class)));
+
+        assertThat(cluster.north.state.streamRestrictions())
+                .flatMap(Restriction::getHomeIdsList)
+                .containsExactly("10035");
     }
 
     @Test
-    void protectsAHomeInStrayQuotesThatIsEnrolledLater() throws IOException {
-        importExemptions(services, "Name,home_id,Account\nRoe,1001,2001\n\"Doe, 1002\",2002,\n");
+    void importsAListWithTitlesAndTheDevicesOfItsHomes() throws IOException {
+        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,72");
+        String list =
+                "Medical list 2027,,,\nExported:,2027-01-10,,\nConfidential\n\n,Home ID,Thermostat,Age,\n72,h1,d1,72,call first\n";
 
-        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,1002");
+        assertThat(importExemptions(services, list).newCount()).isOne();
+    }
 
-        assertThat(cluster.north.isExempt("d2")).isTrue();
+    @Test
+    void refusesADeviceFileWithARowAboveItsHeader() {
+        assertThatThrownBy(() -> importDevices(
+                        services, "a2,north,thermostat,3,h2\n" + DEVICE_HEADER + "e3,north,thermostat,3,h3\n"))
+                .hasMessageContaining("line 1: the line can be a row");
+    }
+
+    @Test
+    void ignoresNoUnknownColumnOfADeviceThatCouldBeCurtailed() throws IOException {
+        String file = DEVICE_HEADER.replace("\n", ",ZIP Code,Heart Pump,Notes,Spare\n")
+                + "d2,north,thermostat,3,h2,60601,Y,,\nd3,north,thermostat,3,h3,60601,,iron lung,\n";
+        assertThatThrownBy(() -> importDevices(services, file))
+                .hasMessageContainingAll("line 1:", "{columns: {\"Heart Pump\": ignore, \"Notes\": ignore}}");
+        assertThat(cluster.north.state.findOwnedDevices().getCardinality()).isOne();
+
+        importExemptions(services, "home_id\nh2\nh3\n");
+
+        assertThat(importDevices(services, file).newCount()).isEqualTo(2);
     }
 
     @ParameterizedTest
@@ -144,7 +187,6 @@ class ProtectiveImportTest {
         ExemptionImportReport report = importExemptions(services, list);
 
         assertThat(report.newCount()).isEqualTo(2);
-        assertThat(report.ambiguousLines()).isEmpty();
     }
 
     @ParameterizedTest
@@ -164,95 +206,19 @@ class ProtectiveImportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An ordinary row with an account has the same shape", withExceptions = AssertionError.class)
-    void protectsALaterEnrolledHomeThatStrayQuotesShiftOutOfItsColumn() throws IOException {
-        importExemptions(services, "Name,Phone,home_id,Account\nRoe,,1001,2001\n\"Doe,none\",1002,2002,\n");
-
-        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,1002");
-
-        assertThat(cluster.north.isExempt("d2")).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(value = "An ordinary row with an end has the same shape", withExceptions = AssertionError.class)
-    void takesNoFutureDateThatStrayQuotesShiftForTheEnd() throws IOException {
-        importExemptions(services, "home_id,Name,Equipment,until,Review\nh1,\"Doe,Ventilator\",,2091-06-30,\n");
-
-        assertThat(cluster.north.state.streamRestrictions()).anyMatch(restriction -> restriction.getEndMillis() == 0);
-    }
-
-    @Test
-    void refusesNoListOrEnrollmentForTheSpellingOfAnotherReading() throws IOException {
-        String list = "Address,home_id,Notes\n\"12 Main St, 02134\",1003,\n";
-        assertThat(importExemptions(services, list).ambiguousLines()).containsExactly(2L);
+    void refusesNoListOrEnrollmentForTheSpellingOfAGuessedExemption() throws IOException {
+        importExemptions(
+                services, "home_id,reason\n02134,\"A row of a medical list, as read without its double quotes\"\n");
 
         assertThat(importExemptions(services, "home_id\n2134\n").outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,2134")
                         .outcome())
                 .isEqualTo(Outcome.ACKNOWLEDGED);
-
-        assertThat(cluster.north.isExempt("d2")).isTrue();
-    }
-
-    @Test
-    void blamesNoConcurrentRequestForTheSpellingOfAnotherReading() throws IOException {
-        assertThat(importExemptions(services, "Name,home_id,Account\nRoe,h1,4710\n\"Doe, H1\",4711,\n")
-                        .outcome())
-                .isEqualTo(Outcome.ACKNOWLEDGED);
-    }
-
-    @Test
-    void reportsNoLineAsExpiredThatAnotherReadingKeepsInForce() throws IOException {
-        ExemptionImportReport report = importExemptions(
-                services, "home_id,Name,Phone,until,Certified\nh1,\"Doe, John\",,2020-06-30,\nh2,Roe,,2020-06-30,\n");
-
-        assertThat(report.ambiguousLines()).containsExactly(2L);
-        assertThat(report.expiredLines()).containsExactly(3L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void protectsAHomeInStrayQuotesWhoseAccountEqualsAnEnrolledHome(boolean isEnrolledFirst) throws IOException {
-        String deviceFile = DEVICE_HEADER + "d2,north,thermostat,3,1002\n";
-        importDevices(services, (isEnrolledFirst ? deviceFile : DEVICE_HEADER) + "d3,north,thermostat,3,2002\n");
-
-        assertThat(importExemptions(services, "Name,home_id,Account\nRoe,1001,2001\n\"Doe, 1002\",2002,\n")
-                        .ambiguousLines())
-                .containsExactly(3L);
-
-        importDevices(services, deviceFile);
-        assertThat(cluster.north.isExempt("d2")).isTrue();
-    }
-
-    @Test
-    void takesAZipCodeThatEqualsAHomeAsTheRegistryDecidesOtherRows() throws IOException {
-        importDevices(
-                services,
-                DEVICE_HEADER
-                        + "d2,north,thermostat,3,60001\nd3,north,thermostat,3,60002\nd4,north,thermostat,3,60603\n");
-
-        ExemptionImportReport report = importExemptions(
-                services,
-                "Address,home_id,Notes\n\"1 Elm St, 60601\",60001,\n\"2 Elm St, 60603\",60002,\n\"3 Elm St, 60604\",60003,\n");
-
-        assertThat(report.newCount()).isEqualTo(3);
-        assertThat(cluster.north.isExempt("d4")).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "An ordinary row with a ZIP code has the same shape", withExceptions = AssertionError.class)
-    void protectsALaterEnrolledHomeInStrayQuotesBeforeTheOnlyAccount() throws IOException {
-        importDevices(services, DEVICE_HEADER + "d3,north,thermostat,3,2002");
-        importExemptions(services, "Name,home_id,Account\nRoe,1001,\n\"Doe, 1002\",2002,\n");
-
-        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,1002");
-
-        assertThat(cluster.north.isExempt("d2")).isTrue();
     }
 
     @Test
     void takesAQuotedCommaOfTheHeaderForPunctuation() throws IOException {
-        String list = "\"Name (Last, First)\",Account,home_id,Notes\n\"Doe, John\",h1,h2,\n";
+        String list = "\"Name (Last, First)\",Account,home_id,Notes\n\"Doe, John\",4711,h2,\n";
 
         assertThat(importExemptions(services, list).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
     }

@@ -5,7 +5,7 @@ import { formatNumber } from "../core/format.js";
 import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { renderCallout, renderProperties } from "../views/components.js";
 import { renderField, renderSelect } from "../views/forms.js";
-import { countUnprotectedLines, renderAmbiguousLines, renderUnprotectedLines } from "../views/import-warning.js";
+import { countUnprotectedLines, renderUnprotectedLines } from "../views/import-warning.js";
 import { openFormDialog } from "./dialog.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -99,7 +99,6 @@ function openReview(context, path, file, check, onBack) {
           ["Ignored columns", check.ignored_columns.join(", ")],
         ]),
         renderUnprotectedLines(file.name, check),
-        renderAmbiguousLines(check),
       ),
     onSubmit: async () => {
       const report = await sendImport();

@@ -29,21 +29,6 @@ export function renderUnprotectedLines(fileName, report, onDismiss) {
 }
 
 /**
- * Lists the lines that have a further exemption for another reading, or returns false if there is none.
- *
- * @param {Api.ExemptionImportReport} report
- */
-export function renderAmbiguousLines(report) {
-  return (
-    report.ambiguous_lines.length > 0 &&
-    renderCallout("warning", [
-      html.strong("Double quotes may join two values. Each such line also exempts what it names without them."),
-      renderLines("Read in both ways", report.ambiguous_lines),
-    ])
-  );
-}
-
-/**
  * @param {string} label
  * @param {number[]} lines
  */

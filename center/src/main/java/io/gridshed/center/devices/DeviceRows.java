@@ -8,6 +8,7 @@ import io.gridshed.registry.device.PackedRecords;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,9 @@ final class DeviceRows {
 
     /** The regions that have yet to release a device of these rows, and may command it until then. */
     final Set<String> releasingRegions = new TreeSet<>();
+
+    /** See {@link EligibilityColumns#addUnknownColumns}. */
+    final Set<String> unknownColumns = new LinkedHashSet<>();
 
     final IntArrayList directoryIndexes = new IntArrayList();
     final IntArrayList directoryIndexLineNumbers = new IntArrayList();

@@ -6,9 +6,11 @@ import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.ColumnMapping;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.csv.KnownColumns;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -45,6 +47,9 @@ final class EligibilityColumns {
     private final Map<Column, String> inactiveCodeByColumn = new LinkedHashMap<>();
     private final Map<Column, Predicate<String>> isQuestionableByColumn = new LinkedHashMap<>();
 
+    /** The undeclared columns that may mark a protection in words that no list has. */
+    private final List<Column> unknownColumns = new ArrayList<>();
+
     /** Call it after every stored column has been requested from {@code reader}. */
     EligibilityColumns(CsvReader reader) {
         exemptFlags = reader.listColumns("exempt");
@@ -59,6 +64,10 @@ final class EligibilityColumns {
                 throw column.createNameQuestion(
                         "may say that a device must not be curtailed. Its MEANING is then exempt, inactive or active, whichever the value yes stands for",
                         "MEANING");
+            }
+            boolean numbersRows = column.getIndex() == 0 && !column.hasName();
+            if (!numbersRows && !KnownColumns.TABLE.isDescriptiveName(column.getName())) {
+                unknownColumns.add(column);
             }
             Predicate<String> isQuestionable =
                     HAS_PROTECTIVE_TERM.or(isUnrelated ? HAS_MEDICAL_ITEM : HAS_AMBIGUOUS_WORD);
@@ -94,6 +103,24 @@ final class EligibilityColumns {
             }
         });
         return true;
+    }
+
+    /** Adds the names of the unknown columns that have a value in this row, unless an exemption covers it. */
+    void addUnknownColumns(Set<String> names, BooleanSupplier isExempt) {
+        for (Column column : unknownColumns) {
+            if (!column.getRawText().isEmpty() && !names.contains(column.getName()) && !isExempt.getAsBoolean()) {
+                names.add(column.getName());
+            }
+        }
+    }
+
+    /** Call it after the last row, so that a known word in such a column is reported before the mapping can hide it. */
+    static void checkUnknownColumns(CsvReader reader, Set<String> names) {
+        if (!names.isEmpty()) {
+            throw reader.createError(
+                    "the import would ignore the values of unknown columns, which may say that a device must not be curtailed. Map such a column to exempt, inactive or active, or exempt those homes first. If no value says so, pass --mapping with "
+                            + ColumnMapping.formatColumns(names, ColumnMapping.IGNORE));
+        }
     }
 
     /** Throws if the row marks a protection or may do so, unless an exemption already covers it. */

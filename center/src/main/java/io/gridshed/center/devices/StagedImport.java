@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,13 +102,14 @@ final class StagedImport implements Closeable {
         retainedFields = new DeviceFileParser(reader, registry).checkHeader();
         ignoredColumns = reader.getIgnoredColumns();
         var identifiers = new DeviceIdentifierCheck(reader, directory);
+        Set<String> unknownColumns = new LinkedHashSet<>();
         ParallelCsvParser.parseBlocks(reader, block -> new DeviceFileParser(block, registry).parseRows(), rows -> {
             identifiers.checkRows(rows);
             if (rows.defect != null) {
                 throw rows.defect;
             }
             addRows(rows);
-
+            unknownColumns.addAll(rows.unknownColumns);
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
@@ -123,6 +125,7 @@ final class StagedImport implements Closeable {
             throw reader.createError("no device follows the header");
         }
         concurrentChecks = identifiers.checkRegistry(restrictions.get());
+        EligibilityColumns.checkUnknownColumns(reader, unknownColumns);
         for (PartialBatch batch : partialBatches.values()) {
             writeBatch(batch);
         }

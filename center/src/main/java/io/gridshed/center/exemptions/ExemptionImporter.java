@@ -36,10 +36,8 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -60,7 +58,7 @@ public final class ExemptionImporter {
 
     private static final int ROWS_PER_PROGRESS_REPORT = 2000;
 
-    /** Three lists of this many line numbers fit a log entry. */
+    /** Two lists of this many line numbers fit a log entry. */
     private static final int MAX_LOGGED_LINE_COUNT = 100_000;
 
     private final Supplier<List<ZoneId>> listZones;
@@ -125,7 +123,7 @@ public final class ExemptionImporter {
         private final Set<String> skippedRowRegions = new TreeSet<>();
 
         private final Set<Long> expiredLines = new TreeSet<>();
-        private final Set<Long> ambiguousLines = new TreeSet<>();
+
         private final List<Long> unenrolledLines = new ArrayList<>();
         private final RoaringBitmap devices = new RoaringBitmap();
         private int unchangedCount;
@@ -148,24 +146,16 @@ public final class ExemptionImporter {
                     .toList()));
             Set<ExemptionRequest> seenRequests = new HashSet<>();
             long earliestMillis = replica.getEarliestEpochMillis();
-            Map<Long, ExemptionRequest> expiredRequestsByLine = new HashMap<>();
+
             for (ExemptionFileParser.Row row : rows) {
                 ExemptionRequest request = row.request();
                 Instant until = request.until();
                 if (until != null && until.toEpochMilli() <= earliestMillis) {
                     expiredLines.add(row.lineNumber());
-                    expiredRequestsByLine.put(row.lineNumber(), request);
+
                     continue;
                 }
-                if (row.readingIndex() > 0) {
-                    ambiguousLines.add(row.lineNumber());
-                    ExemptionRequest expired = expiredRequestsByLine.get(row.lineNumber());
-                    if (expired != null
-                            && request.homeIds().containsAll(expired.homeIds())
-                            && request.deviceIds().containsAll(expired.deviceIds())) {
-                        expiredLines.remove(row.lineNumber());
-                    }
-                } else if ((!request.homeIds().isEmpty() && !directory.hasEnrolledDevice(request.homeIds(), List.of()))
+                if ((!request.homeIds().isEmpty() && !directory.hasEnrolledDevice(request.homeIds(), List.of()))
                         || (!request.deviceIds().isEmpty()
                                 && !directory.hasEnrolledDevice(List.of(), request.deviceIds()))) {
                     unenrolledLines.add(row.lineNumber());
@@ -235,9 +225,7 @@ public final class ExemptionImporter {
         private String commitRow(ExemptionFileParser.Row row) {
             ExemptionRequest request = row.request();
             var caller = new Caller(
-                    options.caller().principal(),
-                    options.caller().requestId() + " line " + row.lineNumber()
-                            + (row.readingIndex() == 0 ? "" : " reading " + row.readingIndex()));
+                    options.caller().principal(), options.caller().requestId() + " line " + row.lineNumber());
             Restriction restriction = createRestriction(
                     caller.requestId() + " "
                             + replica.readState(state -> state.getOutbox().getLastSequence()),
@@ -263,7 +251,7 @@ public final class ExemptionImporter {
                     committedCount,
                     expiredLines.stream().limit(maxLineCount).toList(),
                     unenrolledLines.stream().limit(maxLineCount).toList(),
-                    ambiguousLines.stream().limit(maxLineCount).toList(),
+                    /* ambiguousLines= */ List.of(),
                     List.of(),
                     ignoredColumns);
         }

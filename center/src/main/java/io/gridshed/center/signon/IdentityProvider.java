@@ -1,12 +1,12 @@
 package io.gridshed.center.signon;
 
-import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.ErrorResponse;
@@ -58,9 +58,9 @@ final class IdentityProvider {
     private static final int TOKEN_TIMEOUT_MILLIS = 60_000;
 
     /** Leaves time for the consent page. */
-private static final int MAX_AUTHENTICATION_AGE_SECONDS = 120;
+    private static final int MAX_AUTHENTICATION_AGE_SECONDS = 120;
 
-private final OidcSettings settings;
+    private final OidcSettings settings;
     private final ClientID clientId;
     private final @Nullable Secret clientSecret;
     private final @Nullable SSLSocketFactory socketFactory;
@@ -120,8 +120,10 @@ private final OidcSettings settings;
             ClaimsSet claims = tokens.getIDToken() == null
                     ? new ClaimsSet()
                     : provider.validator().validate(tokens.getIDToken(), null);
-            if (grant instanceof AuthorizationCodeGrant) { checkAuthenticationTime(claims); }
-URI userInfoEndpoint = provider.metadata().getUserInfoEndpointURI();
+            if (grant instanceof AuthorizationCodeGrant) {
+                checkAuthenticationTime(claims);
+            }
+            URI userInfoEndpoint = provider.metadata().getUserInfoEndpointURI();
             if (userInfoEndpoint != null
                     && (claims.getClaim(settings.nameClaim()) == null
                             || claims.getClaim(settings.groupsClaim()) == null)) {
@@ -195,20 +197,22 @@ URI userInfoEndpoint = provider.metadata().getUserInfoEndpointURI();
     }
 
     /** A provider may ignore {@code max_age}. Both times are from its own clock. */
-static void checkAuthenticationTime(ClaimsSet claims) throws BadJOSEException {
-    Number authenticationSeconds = claims.getNumberClaim("auth_time");
-    Number issueSeconds = claims.getNumberClaim("iat");
-    if (authenticationSeconds == null || issueSeconds == null) {
-        throw new BadJOSEException("the ID token lacks auth_time, which max_age=0 requires");
+    static void checkAuthenticationTime(ClaimsSet claims) throws BadJOSEException {
+        Number authenticationSeconds = claims.getNumberClaim("auth_time");
+        Number issueSeconds = claims.getNumberClaim("iat");
+        if (authenticationSeconds == null || issueSeconds == null) {
+            throw new BadJOSEException("the ID token lacks auth_time, which max_age=0 requires");
+        }
+        long ageSeconds = issueSeconds.longValue() - authenticationSeconds.longValue();
+        if (ageSeconds > MAX_AUTHENTICATION_AGE_SECONDS) {
+            throw new BadJOSEException(
+                    "auth_time is %d s old, so the provider has not asked for credentials. Sign out there, and sign in again"
+                            .formatted(ageSeconds));
+        }
     }
-    long ageSeconds = issueSeconds.longValue() - authenticationSeconds.longValue();
-    if (ageSeconds > MAX_AUTHENTICATION_AGE_SECONDS) {
-        throw new BadJOSEException("auth_time is %d s old, so the provider has not asked for credentials. Sign out there, and sign in again".formatted(ageSeconds));
-    }
-}
 
-/** A failure without an OAuth error code is from a proxy, and says nothing about the user. */
-static void checkSuccess(Response response) throws IOException {
+    /** A failure without an OAuth error code is from a proxy, and says nothing about the user. */
+    static void checkSuccess(Response response) throws IOException {
         if (response instanceof ErrorResponse failure) {
             ErrorObject error = failure.getErrorObject();
             if (error == null || error.getCode() == null || error.getHTTPStatusCode() >= 429) {

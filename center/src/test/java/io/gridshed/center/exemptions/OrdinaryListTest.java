@@ -5,6 +5,7 @@ import static io.gridshed.center.exemptions.StrayQuotesTest.createDirectory;
 import static io.gridshed.center.exemptions.StrayQuotesTest.listProtectedIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.files.format.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,8 +102,14 @@ class OrdinaryListTest {
             }
         }
 
-        assertThat(listProtectedIds(text.toString(), null, createDirectory(enrolledIds)))
-                .as("enrolledIds=%s, text=%n%s", enrolledIds, text)
-                .isEqualTo(expectedIds);
+        try {
+            assertThat(listProtectedIds(text.toString(), null, createDirectory(enrolledIds)))
+                    .as("enrolledIds=%s, text=%n%s", enrolledIds, text)
+                    .isEqualTo(expectedIds);
+        } catch (InvalidInputException e) {
+            // The only quoted address of a list is ambiguous if its ZIP code has the width of a home.
+            assertThat(e).as("text=%n%s", text).hasMessageContainingAll("is ambiguous", "home_id='606");
+            assertThat(rowCount).isOne();
+        }
     }
 }

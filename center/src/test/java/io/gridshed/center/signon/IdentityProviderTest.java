@@ -17,10 +17,12 @@ class IdentityProviderTest {
     void acceptsOnlyARecentAuthentication() {
         var claims = new ClaimsSet();
         claims.setClaim("iat", 100_000);
-        assertThatThrownBy(() -> IdentityProvider.checkAuthenticationTime(claims)).hasMessageContaining("lacks auth_time");
+        assertThatThrownBy(() -> IdentityProvider.checkAuthenticationTime(claims))
+                .hasMessageContaining("lacks auth_time");
 
         claims.setClaim("auth_time", 99_000);
-        assertThatThrownBy(() -> IdentityProvider.checkAuthenticationTime(claims)).hasMessageContaining("1000 s old");
+        assertThatThrownBy(() -> IdentityProvider.checkAuthenticationTime(claims))
+                .hasMessageContaining("1000 s old");
 
         claims.setClaim("auth_time", 99_990);
         assertThatCode(() -> IdentityProvider.checkAuthenticationTime(claims)).doesNotThrowAnyException();

@@ -48,7 +48,6 @@ final class ExemptionImportCommand extends UploadCommand {
                 .addField("Unchanged", report.unchangedCount())
                 .addField("Not enrolled yet", describeLines(report.unenrolledLines()))
                 .addField("SKIPPED as expired", describeLines(report.expiredLines()))
-                .addField("Also exempt as read without quotes", describeLines(report.ambiguousLines()))
                 .addField("Ignored columns", report.ignoredColumns())
                 .addField("PENDING in", report.pendingRegions())
                 .printTable(out);

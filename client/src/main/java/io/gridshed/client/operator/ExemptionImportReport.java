@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param committedCount new exemptions that the center has committed so far
  * @param expiredLines the lines that were skipped, because their end has passed
  * @param unenrolledLines the lines whose home or device is not enrolled; it is exempt once it is
- * @param ambiguousLines the lines that protect another home or device without their double quotes, or have not ended then. Each such
- *     reading is a further exemption
+ * @param ambiguousLines empty, except in the replay of an import by release 0.3.0, which guessed a further exemption for these lines
  */
 public record ExemptionImportReport(
         @Nullable Outcome outcome,

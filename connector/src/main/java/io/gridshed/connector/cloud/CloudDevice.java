@@ -95,7 +95,8 @@ final class CloudDevice {
         findEnrolledAttachment().ifPresent(enrolled -> {
             enrolled.setExclusion(exclusion);
             enrolled.setReachable(isVendorReachable && state != null && state.isOnline());
-            if (isOptedOut != null) { enrolled.setOptedOut(isOptedOut);
+            if (isOptedOut != null) {
+                enrolled.setOptedOut(isOptedOut);
             }
         });
     }

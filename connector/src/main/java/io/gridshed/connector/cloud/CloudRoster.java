@@ -34,7 +34,9 @@ final class CloudRoster {
         DeviceState previous = device.state;
         CommandUnit previousUnit = unitsByDeviceId.get(state.deviceId());
         device.state = state;
- if (state.isOptedOut() != null) { device.isOptedOut = state.isOptedOut(); }
+        if (state.isOptedOut() != null) {
+            device.isOptedOut = state.isOptedOut();
+        }
         device.isStateStale = false;
         if (previous != null && previousUnit != null && Objects.equals(previous.groupId(), state.groupId())) {
             return List.of(previousUnit);

@@ -53,7 +53,9 @@ public interface VendorApi {
      */
     record DeviceState(
             String deviceId,
-            @Nullable String groupId, boolean isOnline, @Nullable Boolean isOptedOut,
+            @Nullable String groupId,
+            boolean isOnline,
+            @Nullable Boolean isOptedOut,
             @Nullable Schedule schedule,
             boolean isApplied) {}
 

@@ -22,9 +22,10 @@ final class CallChannel {
 
     private static final long MAX_SILENCE_MILLIS = 2000L * OcppDialect.HEARTBEAT_INTERVAL_SECONDS;
     private static final int MAX_SILENT_TIMEOUT_COUNT = 3;
-private static final int MAX_MESSAGE_ID_LENGTH = 36;
+    private static final int MAX_MESSAGE_ID_LENGTH = 36;
 
-    private record OutstandingCall(String messageId, OcppRequest request, long sentMillis, Consumer<JsonNode> resultHandler) {}
+    private record OutstandingCall(
+            String messageId, OcppRequest request, long sentMillis, Consumer<JsonNode> resultHandler) {}
 
     private final SessionRuntime runtime;
 
@@ -71,12 +72,15 @@ private static final int MAX_MESSAGE_ID_LENGTH = 36;
             return ignoredCalls.isEmpty() || nowMillis - lastMessageMillis < MAX_SILENCE_MILLIS;
         }
         OcppRequest request = call.request();
-        if (request.isProfileWrite() || ++silentTimeoutCount == MAX_SILENT_TIMEOUT_COUNT || answeredCalls.contains(request.getPurpose())) {
+        if (request.isProfileWrite()
+                || ++silentTimeoutCount == MAX_SILENT_TIMEOUT_COUNT
+                || answeredCalls.contains(request.getPurpose())) {
             return false;
         }
         // A charger may ignore the change of one key, and still accept the others.
-boolean isActionIgnored = !answeredCalls.contains(request.action()) && (!request.isChange() || silentTimeoutCount > 1);
-ignoredCalls.add(isActionIgnored ? request.action() : request.getPurpose());
+        boolean isActionIgnored =
+                !answeredCalls.contains(request.action()) && (!request.isChange() || silentTimeoutCount > 1);
+        ignoredCalls.add(isActionIgnored ? request.action() : request.getPurpose());
         clearCall();
         skipHandler.accept(request.action());
         call.resultHandler().accept(MissingNode.getInstance());
@@ -122,7 +126,8 @@ ignoredCalls.add(isActionIgnored ? request.action() : request.getPurpose());
     /** Keeps waiting for the outstanding call, but ignores its result. */
     void discardResult() {
         if (outstanding != null) {
-            outstanding = new OutstandingCall(outstanding.messageId(), outstanding.request(), outstanding.sentMillis(), _ -> {});
+            outstanding = new OutstandingCall(
+                    outstanding.messageId(), outstanding.request(), outstanding.sentMillis(), _ -> {});
         }
     }
 

@@ -107,8 +107,8 @@ public final class ChargerSession {
             return;
         }
         firstCallMillis = runtime.getMonotonicMillis();
-calls.recordMessage();
- switch (OcppMessage.parseText(text)) {
+        calls.recordMessage();
+        switch (OcppMessage.parseText(text)) {
             case OcppMessage.Call call -> handleCall(call);
             case OcppMessage.CallResult result -> calls.completeCall(result.messageId(), result.payload());
             case OcppMessage.CallError error -> calls.completeCall(error.messageId(), MissingNode.getInstance());
@@ -123,7 +123,8 @@ calls.recordMessage();
             return;
         }
         boolean hasTimedOut = !calls.handleTimeouts(action -> recordProblem("unanswered_" + action));
- if (hasTimedOut || deferredResults.size() + unresolvedReports.size() > MAX_DEFERRED_RESULT_COUNT
+        if (hasTimedOut
+                || deferredResults.size() + unresolvedReports.size() > MAX_DEFERRED_RESULT_COUNT
                 || readings.getPendingRegisterCount() > MAX_PENDING_REGISTER_COUNT) {
             recordProblem(hasTimedOut ? "call_timeout" : "rate_limit");
             closeSession();
@@ -147,7 +148,8 @@ calls.recordMessage();
         readings.storeNextReadings(nowMillis);
         sendDeferredResults();
         String currentExclusion = reconciler.findExclusion(nowMillis);
-if (!exclusion.equals(currentExclusion)) { exclusion = currentExclusion;
+        if (!exclusion.equals(currentExclusion)) {
+            exclusion = currentExclusion;
             device.setExclusion(exclusion);
         }
         if (isReachable != reconciler.isCurtailable(nowMillis)) {

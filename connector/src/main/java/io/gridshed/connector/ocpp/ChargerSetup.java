@@ -101,7 +101,8 @@ final class ChargerSetup {
     private void handleListEnabled(JsonNode result) {
         if (dialect.isLocalListEnabled(result)) {
             steps.addFirst(new SetupStep(dialect.createPreAuthorizationChange(), change -> {
-setTagAuthority(dialect.isPreAuthorizationAccepted(change) ? TagAuthority.LOCAL_LIST : TagAuthority.NONE);
+                setTagAuthority(
+                        dialect.isPreAuthorizationAccepted(change) ? TagAuthority.LOCAL_LIST : TagAuthority.NONE);
             }));
         } else {
             setTagAuthority(TagAuthority.NONE);

@@ -1,10 +1,10 @@
 package io.gridshed.connector.ocpp;
 
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +141,8 @@ final class Ocpp16Dialect implements OcppDialect {
         return result.path("status").asText().equals("Accepted");
     }
 
-    @Override public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
+    @Override
+    public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
         return createChange("AllowOfflineTxForUnknownId", acceptsUnknownTags);
     }
 

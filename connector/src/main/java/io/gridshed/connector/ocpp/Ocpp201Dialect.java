@@ -1,9 +1,9 @@
 package io.gridshed.connector.ocpp;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 final class Ocpp201Dialect implements OcppDialect {
@@ -89,7 +89,9 @@ final class Ocpp201Dialect implements OcppDialect {
     @Override
     public ChargerModel parseModelResult(JsonNode result) {
         return new ChargerModel(
-                findValue(result, "ChargingStation", "VendorName"), findValue(result, "ChargingStation", "Model"), findValue(result, "ChargingStation", "FirmwareVersion"));
+                findValue(result, "ChargingStation", "VendorName"),
+                findValue(result, "ChargingStation", "Model"),
+                findValue(result, "ChargingStation", "FirmwareVersion"));
     }
 
     @Override
@@ -145,10 +147,13 @@ final class Ocpp201Dialect implements OcppDialect {
 
     @Override
     public boolean isPreAuthorizationAccepted(JsonNode result) {
-        return streamAccepted(result.path("setVariableResult"), "AuthCtrlr", "LocalPreAuthorize").findAny().isPresent();
+        return streamAccepted(result.path("setVariableResult"), "AuthCtrlr", "LocalPreAuthorize")
+                .findAny()
+                .isPresent();
     }
 
-    @Override public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
+    @Override
+    public OcppRequest createOfflineTagChange(boolean acceptsUnknownTags) {
         return createChange("AuthCtrlr", "OfflineTxForUnknownIdEnabled", acceptsUnknownTags);
     }
 

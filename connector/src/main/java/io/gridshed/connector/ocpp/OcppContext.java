@@ -1,14 +1,14 @@
 package io.gridshed.connector.ocpp;
 
-import org.slf4j.event.Level;
 import com.google.common.util.concurrent.RateLimiter;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.gridshed.connector.api.CellLink;
 import io.gridshed.connector.api.TimeBounds;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** What the sessions of one process share. Thread-safe. */
 public record OcppContext(
@@ -18,7 +18,7 @@ public record OcppContext(
         MeterRegistry metrics,
         ModelQualifications qualifications) {
     private static final Logger LOG = LoggerFactory.getLogger(OcppContext.class);
-private static final Map<String, RateLimiter> LOG_LIMITERS = new ConcurrentHashMap<>();
+    private static final Map<String, RateLimiter> LOG_LIMITERS = new ConcurrentHashMap<>();
 
     public OcppContext(CellLink link, OcppSettings settings, int readingIntervalSeconds, MeterRegistry metrics) {
         this(
@@ -45,7 +45,9 @@ private static final Map<String, RateLimiter> LOG_LIMITERS = new ConcurrentHashM
 
     /** Logs a warning at most every 10 s for each {@code cause}, and otherwise a debug message. */
     static void logSample(String cause, String format, Object... arguments) {
-        boolean isSampled = LOG_LIMITERS.computeIfAbsent(cause, _ -> RateLimiter.create(0.1)).tryAcquire();
+        boolean isSampled = LOG_LIMITERS
+                .computeIfAbsent(cause, _ -> RateLimiter.create(0.1))
+                .tryAcquire();
         LOG.atLevel(isSampled ? Level.WARN : Level.DEBUG).log(format, arguments);
     }
 }

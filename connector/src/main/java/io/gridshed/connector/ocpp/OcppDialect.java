@@ -63,7 +63,7 @@ interface OcppDialect {
     /** Returns the call after which a charger accepts the tags of its local list without an {@code Authorize}. */
     OcppRequest createPreAuthorizationChange();
 
- boolean isPreAuthorizationAccepted(JsonNode result);
+    boolean isPreAuthorizationAccepted(JsonNode result);
 
     /** Returns the call that sets whether an offline charger accepts any tag. */
     OcppRequest createOfflineTagChange(boolean acceptsUnknownTags);

@@ -13,10 +13,10 @@ record OcppRequest(String action, ObjectNode payload) {
     }
 
     boolean isChange() {
-return action.equals("ChangeConfiguration") || action.equals("SetVariables");
-}
+        return action.equals("ChangeConfiguration") || action.equals("SetVariables");
+    }
 
-/** Returns whether a session sends such a call also after its setup. */
+    /** Returns whether a session sends such a call also after its setup. */
     boolean isRepeated() {
         return action.equals("TriggerMessage") || action.equals("GetCompositeSchedule");
     }

@@ -131,7 +131,8 @@ final class ProfileReconciler {
         if (nowMillis < setRetryMillis) {
             return "The charger has rejected its last SetChargingProfile";
         }
-        if (foreignLimits.isScheduleMissing() && setup.isIdentified()
+        if (foreignLimits.isScheduleMissing()
+                && setup.isIdentified()
                 && !planner.needsOnlyPauses(device.findLastDirective().orElse(null), setup.getModel())) {
             return "The charger does not answer GetCompositeSchedule, so a limit above 0 A could raise another. Only a model in qualified_models gets 0 A";
         }
@@ -303,8 +304,7 @@ final class ProfileReconciler {
 
     private boolean mayReplaceProfile() {
         return !foreignLimits.isTransactionUnlimited()
-                && dialect.mayReplaceTransactionProfile(
-                        transaction == null ? null : transaction.id());
+                && dialect.mayReplaceTransactionProfile(transaction == null ? null : transaction.id());
     }
 
     private boolean isTransactionIdDue(long nowMillis) {

@@ -24,7 +24,8 @@ record TransactionIds(String deviceId) {
     }
 
     private int encodeSerial(int serial) {
-        int tag = Hashing.sha256().hashString(serial + " " + deviceId, UTF_8).asInt() >>> (Integer.SIZE - TAG_BIT_COUNT);
+        int tag =
+                Hashing.sha256().hashString(serial + " " + deviceId, UTF_8).asInt() >>> (Integer.SIZE - TAG_BIT_COUNT);
         return MARKER | (serial << TAG_BIT_COUNT) | tag;
     }
 }

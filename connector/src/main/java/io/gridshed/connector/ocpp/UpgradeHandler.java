@@ -1,8 +1,8 @@
 package io.gridshed.connector.ocpp;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.gridshed.connector.api.DeviceProfile;
@@ -29,12 +29,10 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Checks a charger's URL, password and subprotocol, and then upgrades its connection to a WebSocket. */
 final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
-    
+
     private static final String PATH_PREFIX = "/ocpp/";
     private static final String BASIC_PREFIX = "Basic ";
 
@@ -46,7 +44,7 @@ final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final OcppContext shared;
     private final ConnectionBudget<Channel> budget;
     private boolean hasRequest;
-private String requestPath = "";
+    private String requestPath = "";
 
     UpgradeHandler(OcppContext shared, ConnectionBudget<Channel> budget) {
         this.shared = shared;
@@ -62,14 +60,15 @@ private String requestPath = "";
         hasRequest = true;
         String path = new QueryStringDecoder(request.uri()).path();
         requestPath = path;
-if (!path.startsWith(PATH_PREFIX)) {
+        if (!path.startsWith(PATH_PREFIX)) {
             refuseRequest(context, HttpResponseStatus.NOT_FOUND, "The path must be /ocpp/DEVICE_ID");
             return;
         }
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         String pathId = path.substring(PATH_PREFIX.length());
         // A charger appends a slash and its identifier to a URL that may end with a slash.
-        String deviceId = pathId.startsWith("/") && parsePassword(authorization, pathId) == null ? pathId.substring(1) : pathId;
+        String deviceId =
+                pathId.startsWith("/") && parsePassword(authorization, pathId) == null ? pathId.substring(1) : pathId;
         String password = parsePassword(authorization, deviceId);
         OcppVersion version = selectVersion(request);
         if (version == null) {
@@ -116,7 +115,11 @@ if (!path.startsWith(PATH_PREFIX)) {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         shared.metrics().counter("gridshed.ocpp.failed.handshakes").increment();
-        OcppContext.logSample("handshake", "The handshake of address={} failed: {}", context.channel().remoteAddress(), quoteText(cause.toString()));
+        OcppContext.logSample(
+                "handshake",
+                "The handshake of address={} failed: {}",
+                context.channel().remoteAddress(),
+                quoteText(cause.toString()));
         var _ = context.close();
     }
 
@@ -179,9 +182,15 @@ if (!path.startsWith(PATH_PREFIX)) {
                         "status",
                         status.codeAsText().toString())
                 .increment();
-        OcppContext.logSample(status.toString(), "Refused the login of address={} at path={} with status={}: {}",
- context.channel().remoteAddress(), quoteText(requestPath), status.code(), message);
- var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(message + "\n", UTF_8));
+        OcppContext.logSample(
+                status.toString(),
+                "Refused the login of address={} at path={} with status={}: {}",
+                context.channel().remoteAddress(),
+                quoteText(requestPath),
+                status.code(),
+                message);
+        var response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(message + "\n", UTF_8));
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response, false);
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {

@@ -52,7 +52,7 @@ record VenReports(VenResources resources, int intervalMillis) {
             VenResource resource,
             Set<String> measuredTypes,
             NavigableMap<Long, String> states,
-NavigableMap<Long, Boolean> optOuts,
+            NavigableMap<Long, Boolean> optOuts,
             NavigableMap<Long, Integer> powerWatts,
             NavigableMap<Long, Reading> readings) {}
 
@@ -102,7 +102,8 @@ NavigableMap<Long, Boolean> optOuts,
     /** An interval without its own period follows the previous one, and has the resource's duration. */
     private Values parseResource(
             VenResource resource, ReportResource reported, Set<String> measuredTypes, long nowMillis) {
-        var values = new Values(resource, measuredTypes, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        var values =
+                new Values(resource, measuredTypes, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
         IntervalPeriod defaults = requireNonNullElse(reported.intervalPeriod(), IntervalPeriod.EMPTY);
         long startMillis = parseStart(defaults, 0);
         for (Interval interval : reported.intervals()) {
@@ -128,7 +129,8 @@ NavigableMap<Long, Boolean> optOuts,
     }
 
     private void parseInterval(Interval interval, long startMillis, long endMillis, long nowMillis, Values values) {
-        Optional<String> state = findMeasurement(interval, OPERATING_STATE, values).map(JsonNode::asText);
+        Optional<String> state =
+                findMeasurement(interval, OPERATING_STATE, values).map(JsonNode::asText);
         state.ifPresent(text -> {
             checkInput(
                     text.matches("((IDLE|RUNNING)_)?(NORMAL|CURTAILED|HEIGHTENED|OPTED_OUT)|ERROR|SGD_ERROR_CONDITION"),
@@ -138,8 +140,10 @@ NavigableMap<Long, Boolean> optOuts,
                 values.optOuts().putIfAbsent(startMillis, false);
             }
         });
-        // An unmeasured state confirms nothing and ends no opt-out. It still counts where it keeps the device out of events.
-        String reportedState = findValue(interval, OPERATING_STATE).map(JsonNode::asText).orElse("");
+        // An unmeasured state confirms nothing and ends no opt-out. It still counts where it keeps the device out of
+        // events.
+        String reportedState =
+                findValue(interval, OPERATING_STATE).map(JsonNode::asText).orElse("");
         if (reportedState.endsWith("OPTED_OUT")) {
             values.optOuts().put(startMillis, true);
         } else if (reportedState.contains("ERROR")) {

@@ -79,7 +79,6 @@ class CloudAdapterTest {
         assertThat(devices.getFirst().isOptedOut).isFalse();
     }
 
-
     @Test
     void batchesLeasesByMinuteAndNeverExtendsOne() {
         enrollDevices(300, null);

@@ -86,7 +86,9 @@ final class ScriptedCharger implements SessionRuntime {
             lastResult = result.payload();
         } else if (message instanceof OcppMessage.Call) {
             receivedCalls.add(text);
-if (ignoredCallText != null && text.contains(ignoredCallText)) { return; }
+            if (ignoredCallText != null && text.contains(ignoredCallText)) {
+                return;
+            }
             String response = resultsByCallText.entrySet().stream()
                     .filter(entry -> text.contains(entry.getKey()))
                     .findFirst()

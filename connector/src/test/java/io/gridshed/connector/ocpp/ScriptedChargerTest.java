@@ -1,9 +1,9 @@
 package io.gridshed.connector.ocpp;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.gridshed.connector.ocpp.ChargerFixture.START_MILLIS;
 import static io.gridshed.connector.ocpp.ScriptedCharger.formatSample;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.connector.api.Directive;
@@ -26,25 +26,38 @@ class ScriptedChargerTest {
     @Test
     void takesOnlyAnIdentifierThatItHasIssuedForItsOwnTransaction() {
         long ownId = new ScriptedCharger(OcppVersion.V1_6)
-                .sendCall("StartTransaction", "{\"connectorId\":1,\"timestamp\":\"%s\"}".formatted(OcppJson.formatTime(START_MILLIS)))
+                .sendCall(
+                        "StartTransaction",
+                        "{\"connectorId\":1,\"timestamp\":\"%s\"}".formatted(OcppJson.formatTime(START_MILLIS)))
                 .path("transactionId")
                 .asLong();
 
         assertThat(findExclusionInTransaction(ownId)).isEmpty();
         for (long foreignId : List.of(4711L, START_MILLIS / 1000 - 5400, ownId - 1, ownId + 1)) {
-            assertThat(findExclusionInTransaction(foreignId)).as("transactionId=%d", foreignId).contains("another management system");
+            assertThat(findExclusionInTransaction(foreignId))
+                    .as("transactionId=%d", foreignId)
+                    .contains("another management system");
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GetConfiguration", "GetLocalListVersion", "TriggerMessage", "GetCompositeSchedule", "MeterValuesAlignedData"})
+    @ValueSource(
+            strings = {
+                "GetConfiguration",
+                "GetLocalListVersion",
+                "TriggerMessage",
+                "GetCompositeSchedule",
+                "MeterValuesAlignedData"
+            })
     void configuresAChargerThatNeverAnswersAnOptionalCall(String ignoredText) {
         var charger = new ScriptedCharger(OcppVersion.V1_6);
         charger.ignoredCallText = ignoredText;
 
         charger.advanceSeconds(120);
 
-        assertThat(charger.receivedCalls).filteredOn(call -> call.contains(ignoredText)).hasSize(1);
+        assertThat(charger.receivedCalls)
+                .filteredOn(call -> call.contains(ignoredText))
+                .hasSize(1);
         assertThat(charger.receivedCalls).anyMatch(call -> call.contains("ClockAlignedDataInterval"));
         assertThat(charger.sendCall("Authorize", "{\"idTag\":\"x\"}")).isNotNull();
     }
@@ -81,13 +94,15 @@ class ScriptedChargerTest {
         var charger = new ScriptedCharger(OcppVersion.V1_6);
         charger.resultsByCallText.put("GetCompositeSchedule", "{\"status\":\"Accepted\"}");
 
-        charger.sendCall("MeterValues", "{\"connectorId\":1,\"meterValue\":[%s]}"
-                .formatted(formatSample(charger.nowMillis, 1000, "Sample.Periodic").replace("Z", "")));
+        charger.sendCall(
+                "MeterValues",
+                "{\"connectorId\":1,\"meterValue\":[%s]}"
+                        .formatted(formatSample(charger.nowMillis, 1000, "Sample.Periodic")
+                                .replace("Z", "")));
         charger.advanceSeconds(35);
 
         assertThat(charger.device.exclusion).contains("UTC offset");
     }
-
 
     @ParameterizedTest
     @CsvSource({
@@ -104,23 +119,27 @@ class ScriptedChargerTest {
                 "{\"%s\":%d}".formatted(isVersion16 ? "listVersion" : "versionNumber", listVersion));
         charger.resultsByCallText.put("GetConfiguration", """
                 {"configurationKey":[{"key":"HeartbeatInterval","value":"300"},{"key":"LocalAuthListEnabled","value":"true"}]}""");
-        charger.resultsByCallText.put("GetVariables", formatVariables(
-                "getVariableResult",
-                formatVariable("AuthCacheCtrlr", "Enabled", "Accepted", "false"),
-                formatVariable("LocalAuthListCtrlr", "Enabled", "Accepted", "true")));
+        charger.resultsByCallText.put(
+                "GetVariables",
+                formatVariables(
+                        "getVariableResult",
+                        formatVariable("AuthCacheCtrlr", "Enabled", "Accepted", "false"),
+                        formatVariable("LocalAuthListCtrlr", "Enabled", "Accepted", "true")));
         String status = isPreAuthorizationAccepted ? "Accepted" : "Rejected";
         charger.resultsByCallText.put(
                 "LocalPreAuthorize",
-                isVersion16 ? OcppJson.createStatus(status).toString() : formatVariables(
-                        "setVariableResult",
-                        formatVariable("AuthCtrlr", "LocalAuthorizeOffline", "Accepted", ""),
-                        formatVariable("AuthCtrlr", "LocalPreAuthorize", status, "")));
+                isVersion16
+                        ? OcppJson.createStatus(status).toString()
+                        : formatVariables(
+                                "setVariableResult",
+                                formatVariable("AuthCtrlr", "LocalAuthorizeOffline", "Accepted", ""),
+                                formatVariable("AuthCtrlr", "LocalPreAuthorize", status, "")));
 
         JsonNode result = charger.sendCall(
                 "Authorize", "{\"idTag\":\"x\",\"idToken\":{\"idToken\":\"x\",\"type\":\"ISO14443\"}}");
 
         assertThat(result.findPath("status").asText()).isEqualTo(expectedStatus);
-assertThat(charger.device.exclusion).doesNotContain("several outlets");
+        assertThat(charger.device.exclusion).doesNotContain("several outlets");
         assertThat(charger.receivedCalls)
                 .filteredOn(call -> call.contains("OfflineTxForUnknownId"))
                 .singleElement()
@@ -144,7 +163,9 @@ assertThat(charger.device.exclusion).doesNotContain("several outlets");
     void neitherCurtailsNorMixesTheMetersOfAStationWhoseEventsNameNoOutlet() {
         var charger = new ScriptedCharger(OcppVersion.V2_0_1);
         charger.resultsByCallText.put(
-                "AvailabilityState", formatVariables("getVariableResult", formatVariable("EVSE", "AvailabilityState", "Accepted", "Available")));
+                "AvailabilityState",
+                formatVariables(
+                        "getVariableResult", formatVariable("EVSE", "AvailabilityState", "Accepted", "Available")));
         charger.device.setDirective(new Directive(
                 new SequenceNumber(1, 2),
                 "E1",

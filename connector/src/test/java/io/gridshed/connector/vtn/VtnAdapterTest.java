@@ -121,7 +121,6 @@ class VtnAdapterTest {
         assertThat(device.isOptedOut).isFalse();
     }
 
-
     @Test
     void servesAnEventWithAnAbsoluteEndAndDeletesItAtTheRelease() throws Exception {
         curtailDevice(device, 2, 630);
@@ -441,7 +440,8 @@ class VtnAdapterTest {
         sendRequest("POST", "/reports", formatReport(formatState(resourceName, state, timeSeconds)), 201);
     }
 
-    private void postQualifiedState(String state, int timeSeconds, String quality, String readingType) throws Exception {
+    private void postQualifiedState(String state, int timeSeconds, String quality, String readingType)
+            throws Exception {
         String report = """
                 {"eventID": "telemetry", "clientName": "acme",
                  "payloadDescriptors": [{"payloadType": "OPERATING_STATE", "readingType": "%s"}],

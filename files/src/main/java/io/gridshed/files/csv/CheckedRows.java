@@ -9,15 +9,16 @@ import io.gridshed.files.csv.CsvRecords.CsvRecord;
 import io.gridshed.files.format.InvalidInputException;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows below a header. Two stray quotes are valid CSV, and so is a truncated file, so this refuses a row that can also be read
- * in another way. It decides that by the positions of separators and line breaks, and never by what a value looks like.
+ * in another way. It decides that by the positions of separators and line breaks.
  */
 final class CheckedRows {
     /** Someone who types a few rows also leaves out the last cells and the line break. */
@@ -34,6 +35,12 @@ final class CheckedRows {
 
     /** In a list, which requires only an identifier, the last column that has one. Any text passes as such a row. Otherwise -1. */
     private final int lastIdentifierIndex;
+
+    /** The alternatives of the first required column. */
+    private final List<Integer> keyIndexes;
+
+    /** The columns that neither the header nor the mapping names, except for a first one, which numbers the rows. */
+    private final int[] unnamedIndexes;
 
     private final List<String> headerKeys;
     private final Set<String> identifierKeys = new HashSet<>();
@@ -74,11 +81,14 @@ final class CheckedRows {
         this.sourceName = sourceName;
         this.header = header;
         this.expectedRowCount = expectedRowCount;
-        List<IntSummaryStatistics> required = header.streamRequiredIndexes().toList();
-        minSeparatorCount =
-                required.stream().mapToInt(IntSummaryStatistics::getMin).max().orElse(0);
-        lastIdentifierIndex =
-                header.requiredColumns.size() == 1 ? required.getFirst().getMax() : -1;
+        List<List<Integer>> required = header.listRequiredIndexes();
+        minSeparatorCount = required.stream().mapToInt(Collections::min).max().orElse(0);
+        lastIdentifierIndex = header.requiredColumns.size() == 1 ? Collections.max(required.getFirst()) : -1;
+        keyIndexes = required.isEmpty() ? List.of() : required.getFirst();
+        unnamedIndexes = IntStream.range(1, header.keys.size())
+                .filter(index -> header.record.getCell(index).isEmpty()
+                        && header.findMappedMeaning(index).isEmpty())
+                .toArray();
         if (lastIdentifierIndex >= 0) {
             identifierKeys.addAll(List.of(
                     "homeid", "deviceid", header.keys.get(minSeparatorCount), header.keys.get(lastIdentifierIndex)));
@@ -153,6 +163,7 @@ final class CheckedRows {
                 if (row.hasValueFrom(0) && !repeatsHeader(row)) {
                     checkCells(row);
                     checkSurplusSeparators(row);
+                    checkUnnamedColumns(row);
                     rowCount++;
                     minCellCount = Math.min(minCellCount, row.cells().size());
                     return row;
@@ -249,6 +260,27 @@ final class CheckedRows {
         }
         if (suspectRow != null && suspectRow.cells().size() < maxCellCount) {
             throw createError(sourceName, suspectRow.lineNumber(), describeJoinedCells(suspectRow, maxCellCount));
+        }
+    }
+
+    /** A second table beside the first has no header of its own. */
+    private void checkUnnamedColumns(CsvRecord row) {
+        for (int index : unnamedIndexes) {
+            String value = row.getCell(index);
+            if (ValueFormats.DIGIT.matchesAnyOf(value)
+                    && keyIndexes.stream()
+                            .anyMatch(keyIndex -> !row.getCell(keyIndex).equals(value)
+                                    && ValueFormats.computeFormat(row.getCell(keyIndex))
+                                            .equals(ValueFormats.computeFormat(value)))) {
+                throw createError(
+                        sourceName,
+                        row.lineNumber(),
+                        "%s has no name, and its value '%s' can begin another row. Give it a line of its own, or pass --mapping with %s"
+                                .formatted(
+                                        header.getName(index),
+                                        InvalidInputException.truncateValue(value),
+                                        ColumnMapping.formatColumn(header.getName(index), ColumnMapping.IGNORE)));
+            }
         }
     }
 

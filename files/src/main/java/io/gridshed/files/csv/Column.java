@@ -86,6 +86,11 @@ public final class Column {
         return index < header.keys.size() || constant != null;
     }
 
+    /** Returns whether the header has a name for the column. */
+    public boolean hasName() {
+        return !header.record.getCell(index).isEmpty();
+    }
+
     /** Keeps an undeclared column from being listed as ignored. */
     public void markUsed() {
         reader.markUsed(index);

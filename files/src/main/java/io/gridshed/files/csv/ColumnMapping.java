@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param identifiers by meaning
  * @param timeZone of times without a UTC offset
  * @param headerLine the line of the header; null selects the first one with the required columns
+ * @param exactQuotes whether a program has written the quotes, so that none joins two values
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record ColumnMapping(
@@ -54,14 +56,15 @@ public record ColumnMapping(
 
         @Nullable DateFormat dateFormat,
         @Nullable ZoneId timeZone,
-        @Nullable Integer headerLine) {
+        @Nullable Integer headerLine,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exactQuotes) {
     public static final String IGNORE = "ignore";
 
     /** The value that leaves a row of devices or readings out. */
     public static final String SKIP = "skip";
 
     public static final ColumnMapping EMPTY =
-            new ColumnMapping(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), null, null, null);
+            new ColumnMapping(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), null, null, null, false);
 
     /**
      * @param pattern a regular expression that each identifier must match whole
@@ -103,13 +106,15 @@ public record ColumnMapping(
                 identifiers,
                 format == null ? dateFormat : format,
                 zone == null ? timeZone : zone,
-                headerLine);
+                headerLine,
+                exactQuotes);
     }
 
     public ColumnMapping withConstant(String meaning, String value) {
         Map<String, String> extended = new HashMap<>(constants);
         extended.put(meaning, value);
-        return new ColumnMapping(columns, values, units, extended, identifiers, dateFormat, timeZone, headerLine);
+        return new ColumnMapping(
+                columns, values, units, extended, identifiers, dateFormat, timeZone, headerLine, exactQuotes);
     }
 
     public IdentifierRule getIdentifierRule(String meaning) {
@@ -118,7 +123,13 @@ public record ColumnMapping(
 
     /** Returns the text of a mapping that gives the column {@code name} a meaning. */
     public static String formatColumn(String name, String meaning) {
-        return "{columns: {%s: %s}}".formatted(new TextNode(InvalidInputException.truncateValue(name)), meaning);
+        return formatColumns(List.of(name), meaning);
+    }
+
+    public static String formatColumns(Collection<String> names, String meaning) {
+        return names.stream()
+                .map(name -> new TextNode(InvalidInputException.truncateValue(name)) + ": " + meaning)
+                .collect(Collectors.joining(", ", "{columns: {", "}}"));
     }
 
     static <T> Optional<T> findEntry(Map<String, T> byName, String key) {

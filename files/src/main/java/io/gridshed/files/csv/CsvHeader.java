@@ -14,7 +14,6 @@ import java.io.Reader;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,9 +55,13 @@ final class CsvHeader {
                 .toList();
     }
 
-    /** Consumes the lines of {@code text} that precede the header. */
+    /** Moves the lines of {@code text} that precede the header to {@code titleLines}. */
     static CsvHeader findHeader(
-            BufferedReader text, String sourceName, ColumnMapping mapping, List<String> requiredColumns)
+            BufferedReader text,
+            String sourceName,
+            ColumnMapping mapping,
+            List<String> requiredColumns,
+            List<String> titleLines)
             throws IOException {
         String defect = ": no header with the columns %s in lines 1 to %d; expected CSV text in UTF-8"
                 .formatted(String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT);
@@ -85,9 +88,10 @@ final class CsvHeader {
                 defect = ", line %d: the header lacks the required column %s"
                         .formatted(lineNumber, String.join(", ", missing));
             }
-            if (!CsvRecords.LINE_BREAK.matcher(prefix).find() || text.readLine() == null) {
+            if (!CsvRecords.LINE_BREAK.matcher(prefix).find()) {
                 break;
             }
+            titleLines.add(text.readLine());
         }
         String meaning =
                 splitMeanings(Iterables.getFirst(fewestMissing, "")).findFirst().orElseThrow();
@@ -139,13 +143,14 @@ final class CsvHeader {
         return findMappedMeaning(index).isPresent() ? 0 : keys.get(index).equals(toKey(meaning)) ? 1 : 2;
     }
 
-    /** Returns, for each required column, the indexes of its alternatives. */
-    Stream<IntSummaryStatistics> streamRequiredIndexes() {
+    /** Returns, for each required column that is no constant, the indexes of its alternatives. */
+    List<List<Integer>> listRequiredIndexes() {
         return requiredColumns.stream()
                 .map(column -> splitMeanings(column)
                         .flatMap(meaning -> listIndexes(meaning).stream())
-                        .collect(Collectors.summarizingInt(index -> index)))
-                .filter(indexes -> indexes.getCount() > 0);
+                        .toList())
+                .filter(indexes -> !indexes.isEmpty())
+                .toList();
     }
 
     List<String> listMissingColumns() {

@@ -14,11 +14,14 @@ import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ public final class CsvReader implements Closeable {
 
     private final String sourceName;
     private final CsvHeader header;
+    private final TitleLines titles;
     private final CheckedRows rows;
     private final BufferedReader input;
     private final Set<String> absentMeanings = new LinkedHashSet<>();
@@ -57,7 +61,13 @@ public final class CsvReader implements Closeable {
     private CsvRecord row;
 
     private CsvReader(
-            String sourceName, CsvHeader header, CheckedRows rows, BufferedReader input, char[] decimalMarks) {
+            String sourceName,
+            CsvHeader header,
+            TitleLines titles,
+            CheckedRows rows,
+            BufferedReader input,
+            char[] decimalMarks) {
+        this.titles = titles;
         this.sourceName = sourceName;
         this.header = header;
         this.rows = rows;
@@ -87,12 +97,27 @@ public final class CsvReader implements Closeable {
             throws IOException {
         var text = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
         try {
-            CsvHeader header = CsvHeader.findHeader(text, sourceName, mapping, requiredColumns);
+            List<String> titleLines = new ArrayList<>();
+            CsvHeader header = CsvHeader.findHeader(text, sourceName, mapping, requiredColumns, titleLines);
+            var titles = new TitleLines(titleLines, header);
+            titles.checkLines(sourceName, CsvHeader.peekPrefix(text));
             var rows = new CheckedRows(text, sourceName, header, expectedRowCount);
-            return new CsvReader(sourceName, header, rows, text, new char[header.keys.size() + 1]);
+            return new CsvReader(sourceName, header, titles, rows, text, new char[header.keys.size() + 1]);
         } catch (IOException | RuntimeException e) {
             text.close();
             throw e;
+        }
+    }
+
+    /** Returns whether the text that begins with {@code prefix} has a header, whatever defects it has besides. */
+    public static boolean hasHeader(byte[] prefix, List<String> requiredColumns, ColumnMapping mapping)
+            throws IOException {
+        var text = new BufferedReader(Reader.of(new String(prefix, StandardCharsets.UTF_8)));
+        try {
+            var _ = CsvHeader.findHeader(text, "", mapping, requiredColumns, new ArrayList<>());
+            return true;
+        } catch (InvalidInputException _) {
+            return false;
         }
     }
 
@@ -175,9 +200,9 @@ public final class CsvReader implements Closeable {
 
     /**
      * Runs {@code action} on each other row that the current one can be: without the quotes of one cell, and with surplus separators at its
-     * end. The columns have that row's values meanwhile.
+     * end. The columns have that row's values meanwhile, and {@code action} gets the index of that cell.
      */
-    public void forEachOtherReading(Runnable action) {
+    public void forEachOtherReading(IntConsumer action) {
         CsvRecord original = row;
         // Only empty values may move beyond the last column.
         if (original.firstSeparatorIndex() < 0 || original.hasValueFrom(getColumnCount() - 1)) {
@@ -190,13 +215,22 @@ public final class CsvReader implements Closeable {
                 for (CsvRecord other : original.splitCell(index, header.separator, MAX_JOINED_COUNT)) {
                     row = other;
                     if (!other.hasValueFrom(getColumnCount())) {
-                        action.run();
+                        action.accept(index);
                     }
                 }
             }
         } finally {
             row = original;
         }
+    }
+
+    /** Gives {@code action} each value above the header, with its line number. */
+    public void forEachTitleValue(ObjLongConsumer<String> action) {
+        titles.forEachValue(action);
+    }
+
+    public char getSeparator() {
+        return header.separator;
     }
 
     /** Returns the trimmed cells of the current row. */
@@ -243,7 +277,8 @@ public final class CsvReader implements Closeable {
 
     /** Returns a reader of {@code block} that continues from {@link #getDecimalMarks}. Any thread may call it. */
     CsvReader openBlock(CheckedRows block, String marks) {
-        return new CsvReader(sourceName, header, block, new BufferedReader(Reader.nullReader()), marks.toCharArray());
+        return new CsvReader(
+                sourceName, header, titles, block, new BufferedReader(Reader.nullReader()), marks.toCharArray());
     }
 
     /** Returns the only state that earlier rows leave for later ones. */

@@ -25,7 +25,7 @@ final class CsvRecords {
     static final int MAX_RECORD_CHARS = 1 << 20;
     static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\r\n]");
 
-    private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
+    static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
     private static final CsvFactory FACTORY = CsvFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(MAX_RECORD_CHARS)

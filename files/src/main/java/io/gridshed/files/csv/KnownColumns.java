@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /**
  * The table in {@code known-columns.yaml}. Only a whole name or value decides a meaning. The lists of words only cause a question.
  *
+ * @param descriptiveNames of the columns that say where or what a device is, and not whether it may be curtailed
  * @param protectiveTerms may mark a protection wherever they occur
  * @param ambiguousWords may mark one in a name or value, unless the column's name has one of {@code unrelatedWords}
  * @param protectiveNameTerms may mark one wherever they occur in a name
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  */
 public record KnownColumns(
         Map<String, Meaning> meanings,
+        List<String> descriptiveNames,
         List<String> protectiveTerms,
         List<String> protectiveNameTerms,
         List<String> ambiguousWords,
@@ -62,6 +64,15 @@ public record KnownColumns(
         return Stream.concat(Stream.of(meaning), entry.names.stream())
                 .map(CsvHeader::toKey)
                 .anyMatch(name -> name.equals(key) || name.equals(stem));
+    }
+
+    /** Such a name may end as that of an identifier does. */
+    public boolean isDescriptiveName(String name) {
+        String key = CsvHeader.toKey(name);
+        return descriptiveNames.stream()
+                .map(CsvHeader::toKey)
+                .anyMatch(known -> known.equals(key)
+                        || known.equals(IDENTIFIER_SUFFIX.matcher(key).replaceFirst("")));
     }
 
     /** Returns whether {@code text} is a known value of {@code meaning} that gives {@code result}. */

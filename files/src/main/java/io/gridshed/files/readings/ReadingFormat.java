@@ -7,7 +7,6 @@ import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.format.Checks;
 import io.gridshed.files.format.InvalidInputException;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -48,8 +47,8 @@ public enum ReadingFormat {
         input.reset();
         return this != CSV
                 || mapping.constants().containsKey("meter_id")
-                || (!hasHeader(prefix, mapping, List.of("device_id", "interval_start"))
-                        && hasHeader(prefix, mapping, List.of(MeterColumns.KEY_COLUMN)));
+                || (!CsvReader.hasHeader(prefix, List.of("device_id", "interval_start"), mapping)
+                        && CsvReader.hasHeader(prefix, List.of(MeterColumns.KEY_COLUMN), mapping));
     }
 
     /** Passes all values of a file of premises meters to {@code sink}, and returns its ignored columns. Throws at the first defect. */
@@ -69,13 +68,5 @@ public enum ReadingFormat {
             case NEM12 -> new Nem12Parser(source, sink).readRecords();
         }
         return List.of();
-    }
-
-    private static boolean hasHeader(byte[] prefix, ColumnMapping mapping, List<String> columns) throws IOException {
-        try (var _ = CsvReader.openReader(new ByteArrayInputStream(prefix), "", columns, mapping, null)) {
-            return true;
-        } catch (InvalidInputException _) {
-            return false;
-        }
     }
 }

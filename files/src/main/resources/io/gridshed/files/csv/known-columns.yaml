@@ -92,6 +92,12 @@ meanings:
       estimated: [e, est, estimate, substituted, interpolated]
       missing: [invalid, bad, no data]
 
+descriptive_names: [id, index, row, unnamed 0, name, first name, last name, full name, customer, customer name, owner, account, premise,
+  premises, site, service point, meter, address, address 1, address 2, address line 1, address line 2, service address, mailing address,
+  street, street address, city, town, county, state, country, zip, postal, postcode, latitude, longitude, lat, lon, lng, time zone,
+  phone, mobile, email, email address, manufacturer, make, brand, vendor, model, serial, mac, mac address, ip address, firmware,
+  firmware version, installer, install date, installation date, installed at, installed on, created at, updated at, last seen,
+  transformer, phase, voltage]
 protective_terms: [life support, life sustain, life saving, medical baseline, medical need, medical equipment, medical exempt,
   medical priority, oxygen, dialysis, ventilator, cpap, bipap, respirator, nebulizer, electricity dependent,
   electrically dependent, curtail]

@@ -1,10 +1,9 @@
 package io.gridshed.gateway.mqtt;
 
-import org.slf4j.event.Level;
-import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.base.Ascii;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.RateLimiter;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.DeviceIdentity;
 import io.gridshed.gateway.shard.GatewayCounter;
@@ -30,11 +29,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Handles a connection until its CONNECT packet has authenticated a device, then hands it to {@link DeviceConnection}. */
 final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(LoginHandler.class);
-private static final RateLimiter WARNING_LIMITER = RateLimiter.create(0.1);
+    private static final RateLimiter WARNING_LIMITER = RateLimiter.create(0.1);
 
     /** Replaces a longer keep alive, and 0, so that the connections of vanished devices end. */
     private static final int MAX_KEEP_ALIVE_SECONDS = 600;
@@ -150,7 +150,11 @@ private static final RateLimiter WARNING_LIMITER = RateLimiter.create(0.1);
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         shared.counters().incrementCount(GatewayCounter.MQTT_HANDSHAKES_FAILED);
-LOG.atLevel(WARNING_LIMITER.tryAcquire() ? Level.WARN : Level.DEBUG).log("The MQTT handshake of address={} failed: {}", context.channel().remoteAddress(), Ascii.truncate(cause.toString(), 200, "..."));
+        LOG.atLevel(WARNING_LIMITER.tryAcquire() ? Level.WARN : Level.DEBUG)
+                .log(
+                        "The MQTT handshake of address={} failed: {}",
+                        context.channel().remoteAddress(),
+                        Ascii.truncate(cause.toString(), 200, "..."));
         var _ = context.close();
     }
 

@@ -31,7 +31,7 @@ public enum GatewayCounter {
     MESSAGES_FAILED,
     WRITES_DROPPED,
     MQTT_HANDSHAKES_FAILED,
- MQTT_CONNECTIONS_REFUSED;
+    MQTT_CONNECTIONS_REFUSED;
 
     public String getMetricName() {
         return "gridshed.gateway." + name().toLowerCase(Locale.ROOT).replace('_', '.');

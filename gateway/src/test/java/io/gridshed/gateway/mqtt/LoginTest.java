@@ -1,6 +1,5 @@
 package io.gridshed.gateway.mqtt;
 
-import javax.net.ssl.SSLException;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_ACCEPTED;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD;
 import static io.netty.handler.codec.mqtt.MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 
 /** The answers to a CONNECT packet, and the properties that it sets. All durations are simulated time. */
@@ -50,9 +50,9 @@ class LoginTest {
         channel.pipeline().fireExceptionCaught(new SSLException("not an SSL/TLS record"));
 
         assertThat(channel.isOpen()).isFalse();
-        assertThat(gateway.getCore().getCounters().getCount(GatewayCounter.MQTT_HANDSHAKES_FAILED)).isOne();
+        assertThat(gateway.getCore().getCounters().getCount(GatewayCounter.MQTT_HANDSHAKES_FAILED))
+                .isOne();
     }
-
 
     @Test
     void judgesNoKeyBeforeItHasCaughtUp() {

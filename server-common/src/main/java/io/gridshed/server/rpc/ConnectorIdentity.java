@@ -1,6 +1,5 @@
 package io.gridshed.server.rpc;
 
-import javax.naming.ldap.Rdn;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.client.config.ConnectorConfig;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
@@ -19,7 +19,7 @@ public record ConnectorIdentity(String connectorName, String processId) {
     static final Context.Key<ConnectorIdentity> CALLER_KEY = Context.key("connector");
 
     private static final Pattern SUBJECT = Pattern.compile("UID=([a-z0-9-]+),OU=([a-z0-9-]+)(,CN=[^,]+)?");
-private static final int MAX_COMMON_NAME_LENGTH = 64;
+    private static final int MAX_COMMON_NAME_LENGTH = 64;
 
     /** Returns the caller of the present call to a method for connectors. */
     public static ConnectorIdentity getCaller() {
@@ -39,9 +39,9 @@ private static final int MAX_COMMON_NAME_LENGTH = 64;
     }
 
     /** A charger compares the common name with the host that it has dialed. */
-public X500Principal toSubject(String publicHost) {
-String commonName = publicHost.length() > MAX_COMMON_NAME_LENGTH ? "" : ",CN=" + Rdn.escapeValue(publicHost);
-return new X500Principal("UID=" + processId + ",OU=" + connectorName + commonName);
+    public X500Principal toSubject(String publicHost) {
+        String commonName = publicHost.length() > MAX_COMMON_NAME_LENGTH ? "" : ",CN=" + Rdn.escapeValue(publicHost);
+        return new X500Principal("UID=" + processId + ",OU=" + connectorName + commonName);
     }
 
     boolean isListed(List<ConnectorConfig> connectors) {

@@ -22,7 +22,8 @@ class ConnectorIdentityTest {
 
     @Test
     void acceptsACertificateWithoutACommonName() {
-        assertThat(ConnectorIdentity.findPeer(createSession(new X500Principal("UID=chargers-north-1,OU=chargers")))).contains(identity);
+        assertThat(ConnectorIdentity.findPeer(createSession(new X500Principal("UID=chargers-north-1,OU=chargers"))))
+                .contains(identity);
     }
 
     private static SSLSession createSession(X500Principal peer) {
