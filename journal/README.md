@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a design decision or a run: the problem, the options with their numbers, and what failed. An entry describes the code at its time;
-[docs/](../docs) describes the present. Release 0.1.0 is commit 36f9b54, 0.2.0 is f594c82f, and 0.3.0 is cae91416.
+[docs/](../docs) describes the present. Release 0.1.0 is commit 36f9b54, 0.1.1 is 39bdb798, 0.2.0 is f594c82f, 0.2.1 is f5ea7f3c, 0.2.2 is 44df8a5a, and 0.3.0 is cae91416.
 
 ## The decisions that shape the system
 

@@ -57,7 +57,7 @@ final class CellData {
     }
 
     void advanceVersion(int entryVersion) {
-        version.advanceVersion(entryVersion, this::convertVersion5);
+        version.advanceVersion(entryVersion, this::convertVersion5, this::convertVersion6);
     }
 
     /** Derives what a state of version 5 lacks. It may use only that state, so that a backup converts as a log does. */
@@ -68,6 +68,9 @@ final class CellData {
                 getHeader().getLoggedTimeMillis()));
         devices.markAmbiguousGroups();
     }
+
+    /** Derives what a state of version 6 lacks. It runs during events, so it must be quick, and may use only that state. */
+    private void convertVersion6() {}
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
     RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {

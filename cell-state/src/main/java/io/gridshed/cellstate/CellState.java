@@ -11,6 +11,7 @@ import io.gridshed.proto.cell.Program;
 import io.gridshed.proto.cell.RoundEntry;
 import io.gridshed.proto.forecast.TimeSeries;
 import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.format.ClusterVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,12 @@ public interface CellState {
     RoaringBitmap findAmbiguityExclusions(String eventId, RoaringBitmap devices);
 
     ShadowTable getShadows();
+
+    /** Returns the control log's {@link ClusterVersion}. */
+    int getClusterVersion();
+
+    /** If true, every node and connector supports version 7. If false, only what release 0.3.0 understands may be logged or sent. */
+    boolean isAtLeastVersion7();
 
     /** Returns the log index of the last entry that is fully applied. Read barriers do not advance it. */
     long getAppliedIndex();

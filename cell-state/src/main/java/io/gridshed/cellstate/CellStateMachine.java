@@ -29,6 +29,7 @@ import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.device.DeviceTable;
 import io.gridshed.registry.device.DeviceTableView;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.format.StoredFormat;
 import io.gridshed.registry.store.MemoryRecordStore;
 import io.gridshed.registry.store.RecordStore;
@@ -49,20 +50,27 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods. Returned bitmaps must not be modified unless they are documented as new.
  */
 public final class CellStateMachine implements CellState {
-    public static final StoredFormat FORMAT = new StoredFormat("control entry or snapshot", 5, 6);
+    public static final StoredFormat FORMAT = new StoredFormat("control entry or snapshot", 5, ClusterVersion.NEWEST);
 
-    private static final ControlEntry CHECKPOINT = createEntry(0).build();
+    private static final ControlEntry VERSION_6_ENTRY =
+            createEntry(0).setFormatVersion(ClusterVersion.PREVIOUS).build();
+    private static final ControlEntry VERSION_7_ENTRY = createEntry(0).build();
 
     private volatile CellData data = new CellData(new MemoryRecordStore());
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
     private final ShadowTable shadows = new ShadowView(() -> data);
     private final List<CellListener> listeners = new CopyOnWriteArrayList<>();
 
-    /** Starts an entry of the current format. */
+    /** Starts an entry of the newest version, for a state that no node serves. A replicated log needs {@link #startEntry}. */
     public static ControlEntry.Builder createEntry(long timeMillis) {
         return ControlEntry.newBuilder()
                 .setFormatVersion(FORMAT.currentVersion())
                 .setTimeMillis(timeMillis);
+    }
+
+    /** Starts an entry of this state's version. */
+    public ControlEntry.Builder startEntry(long timeMillis) {
+        return createEntry(timeMillis).setFormatVersion(getClusterVersion());
     }
 
     /**
@@ -75,10 +83,12 @@ public final class CellStateMachine implements CellState {
         checkState(
                 logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
         data.advanceVersion(entry.getFormatVersion());
-        if (entry.equals(CHECKPOINT)) {
+        if (entry.equals(VERSION_6_ENTRY)) {
             return ControlResult.getDefaultInstance();
         }
-        ControlResult result = new EntryApplier(data).applyEntry(logIndex, entry);
+        ControlResult result = entry.equals(VERSION_7_ENTRY)
+                ? ControlResult.getDefaultInstance()
+                : new EntryApplier(data).applyEntry(logIndex, entry);
         data.periods.recordIssuedStates(logIndex, getLoggedTimeMillis());
         data.restrictions.refreshIndexes();
         data.devices.getSavedRecords().flushPage();
@@ -162,6 +172,16 @@ public final class CellStateMachine implements CellState {
     @Override
     public ShadowTable getShadows() {
         return shadows;
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return data.version.getClusterVersion();
+    }
+
+    @Override
+    public boolean isAtLeastVersion7() {
+        return data.version.isAtLeastVersion7();
     }
 
     @Override

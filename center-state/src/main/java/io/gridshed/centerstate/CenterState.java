@@ -26,6 +26,7 @@ import io.gridshed.proto.center.SnapshotRecord;
 import io.gridshed.proto.center.TokenRecord;
 import io.gridshed.registry.device.MeterRegistry;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.format.StateVersion;
 import io.gridshed.registry.format.StoredFormat;
 import io.gridshed.registry.results.ResultVersionChains;
@@ -33,6 +34,7 @@ import io.gridshed.registry.store.MemoryRecordStore;
 import io.gridshed.registry.store.RecordStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -42,12 +44,13 @@ import org.roaringbitmap.RoaringBitmap;
  * {@link DeviceDirectory}.
  */
 public final class CenterState {
-    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 5, 6);
+    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 5, ClusterVersion.NEWEST);
     public static final String CENTER_SITE = "center";
 
     private static final byte[] NO_RESULT = {};
-    private static final CenterEntry CHECKPOINT =
-            CenterEntry.newBuilder().setFormatVersion(FORMAT.currentVersion()).build();
+    private static final Set<CenterEntry> VERSION_ENTRIES = Set.of(
+            CenterEntry.newBuilder().setFormatVersion(ClusterVersion.PREVIOUS).build(),
+            CenterEntry.newBuilder().setFormatVersion(ClusterVersion.NEWEST).build());
 
     private final StateVersion version = new StateVersion(FORMAT);
     private final ResultVersionChains resultVersions;
@@ -119,6 +122,16 @@ public final class CenterState {
         resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
         provisionalOwnership = new ProvisionalOwnership(directory, resender);
         enrollment = new Enrollment(directory, homeHistory, outbox, coverage, transfers, formerRegions);
+    }
+
+    /** See {@link StateVersion#getClusterVersion}. Any thread may call this. */
+    public int getClusterVersion() {
+        return version.getClusterVersion();
+    }
+
+    /** See {@link StateVersion#isAtLeastVersion7}. If true, the cells to which the center delivers have version 7 too. */
+    public boolean isAtLeastVersion7() {
+        return version.isAtLeastVersion7();
     }
 
     public EventTable getEvents() {
@@ -215,8 +228,8 @@ public final class CenterState {
     }
 
     private byte[] applyContent(CenterEntry entry) {
-        version.advanceVersion(entry.getFormatVersion(), this::convertVersion5);
-        if (entry.equals(CHECKPOINT)) {
+        version.advanceVersion(entry.getFormatVersion(), this::convertVersion5, this::convertVersion6);
+        if (entry.getContentCase() == CenterEntry.ContentCase.CONTENT_NOT_SET && VERSION_ENTRIES.contains(entry)) {
             return NO_RESULT;
         }
         entry.getRegionsList().forEach(this::addRegion);
@@ -279,6 +292,9 @@ public final class CenterState {
         enrollment.convertVersion5(getRestrictions()::filterExemptDevices);
         formerRegions.shareVendorGroups("", RoaringBitmap.bitmapOfRange(0, directory.getDeviceCount()));
     }
+
+    /** Derives what a state of version 6 lacks. It runs during events, so it must be quick, and may use only that state. */
+    private void convertVersion6() {}
 
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
     public Stream<SnapshotRecord> captureSnapshot() {

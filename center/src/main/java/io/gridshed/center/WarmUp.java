@@ -11,6 +11,7 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.files.format.Mappers;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.NodeContext;
@@ -52,6 +53,10 @@ final class WarmUp {
                 new InMemoryLog(stateMachine),
                 context.timeSource(),
                 context.config().getRegionNames());
+        replica.raiseClusterVersion(links.listContacts().stream()
+                .mapToInt(contact -> contact.status().getClusterVersion())
+                .min()
+                .orElse(ClusterVersion.PREVIOUS));
         return CenterServices.createServices(
                         context, CenterSettings.DEFAULT.withDeliveryTimeout(Duration.ofMillis(1)), replica, links)
                 .events();

@@ -27,8 +27,10 @@ public final class CenterMigration implements ReleasedStateMachine {
     }
 
     /** Returns {@code live} with the ability to start from an earlier release's log. */
-    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory, ReadingGrid grid) {
-        return new MigratingStateMachine(live, () -> new CenterMigration(grid), FILE_NAME, nodeDirectory);
+    public static StateMachine wrapStateMachine(
+            StateMachine live, Path nodeDirectory, ReadingGrid grid, int checkpointVersion) {
+        return new MigratingStateMachine(
+                live, () -> new CenterMigration(grid), FILE_NAME, nodeDirectory, checkpointVersion);
     }
 
     private List<MigrationStep<CenterStateV4, SnapshotRecord>> listSteps(boolean skipsVersion5) {

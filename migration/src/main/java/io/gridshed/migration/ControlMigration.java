@@ -30,9 +30,10 @@ public final class ControlMigration implements ReleasedStateMachine {
     }
 
     /** Returns {@code live} with the ability to start from an earlier release's log. */
-    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory, ReadingGrid grid) {
+    public static StateMachine wrapStateMachine(
+            StateMachine live, Path nodeDirectory, ReadingGrid grid, int checkpointVersion) {
         return new MigratingStateMachine(
-                live, () -> new ControlMigration(nodeDirectory, grid), FILE_NAME, nodeDirectory);
+                live, () -> new ControlMigration(nodeDirectory, grid), FILE_NAME, nodeDirectory, checkpointVersion);
     }
 
     private List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps(boolean skipsVersion5) {

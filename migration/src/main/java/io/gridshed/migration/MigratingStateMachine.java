@@ -1,7 +1,7 @@
 package io.gridshed.migration;
 
-import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.migration.proto.SnapshotStart;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a log's entries of versions 1 to 4 to their frozen state machine, and later ones to the live one. The migration is pending up to
- * the checkpoint, which is the first entry of the current version. Thread-safe.
+ * the checkpoint, which is the first entry of version 6 or higher. Thread-safe.
  */
 final class MigratingStateMachine implements StateMachine {
     /** The version to which the frozen state is converted. The live state machine replays it, and converts it at the checkpoint. */
@@ -25,14 +25,14 @@ final class MigratingStateMachine implements StateMachine {
 
     private static final Logger LOG = LoggerFactory.getLogger(MigratingStateMachine.class);
     private static final int LAST_FROZEN_VERSION = CONVERTED_VERSION - 1;
-    private static final int CURRENT_VERSION = CellStateMachine.FORMAT.currentVersion();
     private static final byte[] NO_RESULT = {};
-    private static final byte[] VERSION_5_CHECKPOINT = Checkpoints.createEntry(CONVERTED_VERSION);
+    private static final byte[] VERSION_5_CHECKPOINT = ClusterVersion.createEntry(CONVERTED_VERSION);
 
     private final StateMachine live;
     private final Supplier<ReleasedStateMachine> createReleased;
     private final String snapshotFileName;
     private final Path temporaryDirectory;
+    private final int checkpointVersion;
 
     /** Null unless the state has one of the frozen versions. */
     private @Nullable ReleasedStateMachine released;
@@ -40,7 +40,7 @@ final class MigratingStateMachine implements StateMachine {
     /** The version of the checkpoint for which {@link #live} holds the conversion of the present state of {@link #released}, or 0. */
     private int preparedVersion;
 
-    /** That of the last entry or snapshot, and at least {@link #LAST_FROZEN_VERSION}. */
+    /** The highest of an entry or snapshot, and at least {@link #LAST_FROZEN_VERSION}. */
     private volatile int version = LAST_FROZEN_VERSION;
 
     private boolean isSnapshotRequired;
@@ -49,7 +49,9 @@ final class MigratingStateMachine implements StateMachine {
             StateMachine live,
             Supplier<ReleasedStateMachine> createReleased,
             String snapshotFileName,
-            Path nodeDirectory) {
+            Path nodeDirectory,
+            int checkpointVersion) {
+        this.checkpointVersion = checkpointVersion;
         this.live = live;
         this.createReleased = createReleased;
         this.snapshotFileName = snapshotFileName;
@@ -59,18 +61,18 @@ final class MigratingStateMachine implements StateMachine {
     @Override
     public synchronized byte[] applyEntry(long index, byte[] entry) {
         int entryVersion = Math.max(LAST_FROZEN_VERSION, Checkpoints.readFormatVersion(entry));
-        if (entryVersion < version) {
+        if (entryVersion < Math.min(version, ClusterVersion.PREVIOUS)) {
             return skipEntry(index);
         }
         if (entryVersion == LAST_FROZEN_VERSION) {
             return replayEntry(index, entry);
         }
-        boolean isMigration = entryVersion > version && (released != null || version == CONVERTED_VERSION);
+        boolean isMigration = entryVersion > version && (released != null || version >= CONVERTED_VERSION);
         convertState(entryVersion);
         released = null;
         // The archive's hash chain has no checkpoint of version 5.
         byte[] result = Arrays.equals(entry, VERSION_5_CHECKPOINT) ? NO_RESULT : live.applyEntry(index, entry);
-        version = entryVersion;
+        version = Math.max(version, entryVersion);
         if (isMigration) {
             isSnapshotRequired = true;
             LOG.info("Migrated the state of an earlier release to format_version={} at index={}", version, index);
@@ -99,13 +101,13 @@ final class MigratingStateMachine implements StateMachine {
 
     @Override
     public boolean isMigrationPending() {
-        return version < CURRENT_VERSION;
+        return version < ClusterVersion.PREVIOUS;
     }
 
     @Override
     public byte[] prepareCheckpoint() {
-        convertState(CURRENT_VERSION);
-        return Checkpoints.createCurrentEntry();
+        convertState(checkpointVersion);
+        return ClusterVersion.createEntry(checkpointVersion);
     }
 
     @Override
@@ -118,12 +120,12 @@ final class MigratingStateMachine implements StateMachine {
      *
      * @throws IllegalStateException with the name of the step that failed
      */
-    private synchronized void convertState(int checkpointVersion) {
-        if (released == null || preparedVersion == checkpointVersion) {
+    private synchronized void convertState(int targetVersion) {
+        if (released == null || preparedVersion == targetVersion) {
             return;
         }
         preparedVersion = 0;
-        writeConvertedSnapshot(released, checkpointVersion > CONVERTED_VERSION);
+        writeConvertedSnapshot(released, targetVersion > CONVERTED_VERSION);
         SnapshotConverter.runStep("LoadSnapshot", () -> {
             try {
                 live.restoreSnapshot(temporaryDirectory);
@@ -131,7 +133,7 @@ final class MigratingStateMachine implements StateMachine {
                 DurableFiles.deleteTree(temporaryDirectory);
             }
         });
-        preparedVersion = checkpointVersion;
+        preparedVersion = targetVersion;
     }
 
     /** The messages are garbage by the time that the live state machine loads them, so memory holds two copies at most. */
@@ -168,7 +170,7 @@ final class MigratingStateMachine implements StateMachine {
     private static int readSnapshotVersion(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
             SnapshotStart start = SnapshotStart.parseDelimitedFrom(input);
-            return start == null ? CURRENT_VERSION : start.getHeader().getFormatVersion();
+            return start == null ? ClusterVersion.PREVIOUS : start.getHeader().getFormatVersion();
         }
     }
 }

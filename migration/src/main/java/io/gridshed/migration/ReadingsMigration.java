@@ -1,5 +1,6 @@
 package io.gridshed.migration;
 
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,27 +15,32 @@ import java.util.concurrent.ExecutionException;
  */
 public final class ReadingsMigration implements StateMachine {
     private static final int LAST_RELEASED_VERSION = 4;
-    private static final byte[] CHECKPOINT = Checkpoints.createEntry(LAST_RELEASED_VERSION + 1);
-    private static final byte[] RELEASED_CHECKPOINT = Checkpoints.createEntry(LAST_RELEASED_VERSION);
+    private static final byte[] CHECKPOINT = ClusterVersion.createEntry(LAST_RELEASED_VERSION + 1);
+    private static final byte[] RELEASED_CHECKPOINT = ClusterVersion.createEntry(LAST_RELEASED_VERSION);
 
     private final StateMachine live;
+    private final byte[] checkpoint;
     private final CompletableFuture<?> controlReady;
     private final CompletableFuture<Void> checkpointApplied = new CompletableFuture<>();
 
     /** @param controlReady precedes the checkpoint, so that a failed migration of the control log leaves both logs unchanged */
-    public ReadingsMigration(StateMachine live, CompletableFuture<?> controlReady) {
+    public ReadingsMigration(StateMachine live, CompletableFuture<?> controlReady, int initialClusterVersion) {
+        checkpoint = initialClusterVersion > ClusterVersion.PREVIOUS
+                ? ClusterVersion.createEntry(initialClusterVersion)
+                : CHECKPOINT;
         this.live = live;
         this.controlReady = controlReady;
     }
 
     @Override
     public byte[] applyEntry(long index, byte[] entry) {
+        byte[] result = Arrays.equals(entry, CHECKPOINT) || Arrays.equals(entry, RELEASED_CHECKPOINT)
+                ? new byte[0]
+                : live.applyEntry(index, entry);
         if (isMigrationPending() && Checkpoints.readFormatVersion(entry) > LAST_RELEASED_VERSION) {
             checkpointApplied.complete(null);
         }
-        return Arrays.equals(entry, CHECKPOINT) || Arrays.equals(entry, RELEASED_CHECKPOINT)
-                ? new byte[0]
-                : live.applyEntry(index, entry);
+        return result;
     }
 
     @Override
@@ -56,7 +62,7 @@ public final class ReadingsMigration implements StateMachine {
     public byte[] prepareCheckpoint() {
         try {
             CompletableFuture.anyOf(controlReady, checkpointApplied).get();
-            return CHECKPOINT.clone();
+            return checkpoint.clone();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("The readings log is closing", e);

@@ -12,6 +12,7 @@ import io.gridshed.proto.cell.LocalAuditRecord;
 import io.gridshed.proto.cell.RecordedAction;
 import io.gridshed.proto.cell.Restriction;
 import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.format.StoredMessages;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MigratingStateMachineTest {
-    private static final int NEW_VERSION = CellStateMachine.FORMAT.currentVersion();
+    private static final int NEW_VERSION = ClusterVersion.PREVIOUS;
 
     @TempDir
     Path directory;
@@ -56,7 +57,7 @@ class MigratingStateMachineTest {
 
     @Test
     void replaysVersion5UpToTheCheckpointAndWritesItsSnapshotsMeanwhile() throws IOException {
-        replica.migrating.applyEntry(2, Checkpoints.createEntry(5));
+        replica.migrating.applyEntry(2, ClusterVersion.createEntry(5));
         replica.applyAction(3, 4, "skipped-4");
         replica.applyAction(4, 5, "version-5");
         Replica follower = replica.installSnapshotOn(new Replica());
@@ -85,7 +86,7 @@ class MigratingStateMachineTest {
                   devices { device_id: 'unmetered' rated_watts: 1000 metering_kind: 2 } } }""");
         var _ = replica.migrating.prepareCheckpoint();
 
-        replica.migrating.applyEntry(5, Checkpoints.createEntry(checkpointVersion));
+        replica.migrating.applyEntry(5, ClusterVersion.createEntry(checkpointVersion));
         replica.applyAction(6, NEW_VERSION, "new");
         CellStateMachine state = replica.installSnapshotOn(new Replica()).state;
 
@@ -146,10 +147,28 @@ class MigratingStateMachineTest {
         assertThat(replica.listRequestIds()).containsExactly("old");
     }
 
+    /** Its proposer had not applied the finalization yet, and acknowledges it. */
+    @Test
+    void appliesAnEntryOfVersion6AfterTheFinalization() throws IOException {
+        replica.migrating.applyEntry(2, replica.migrating.prepareCheckpoint());
+        Replica follower = replica.installSnapshotOn(new Replica());
+        assertThat(follower.state.getClusterVersion()).isEqualTo(6);
+
+        follower.migrating.applyEntry(3, ClusterVersion.createEntry(7));
+        follower.applyAction(4, 6, "late");
+        follower.migrating.applyEntry(5, ClusterVersion.createEntry(6));
+
+        assertThat(follower.listRequestIds()).containsExactly("old", "late");
+        assertThat(follower.migrating.isSnapshotRequired()).isTrue();
+        assertThat(follower.installSnapshotOn(new Replica()).state.getClusterVersion())
+                .isEqualTo(7);
+    }
+
     @Test
     void stopsAtTheCheckpointOfALaterRelease() {
         assertThatIllegalStateException()
-                .isThrownBy(() -> replica.migrating.applyEntry(2, Checkpoints.createEntry(NEW_VERSION + 1)))
+                .isThrownBy(
+                        () -> replica.migrating.applyEntry(2, ClusterVersion.createEntry(ClusterVersion.NEWEST + 1)))
                 .withMessageContaining("Install the newer release");
     }
 
@@ -157,7 +176,8 @@ class MigratingStateMachineTest {
         private static final String FILE_NAME = "region-state.pb";
 
         private final CellStateMachine state = new CellStateMachine();
-        private final StateMachine migrating = ControlMigration.wrapStateMachine(this, directory, new ReadingGrid(60));
+        private final StateMachine migrating =
+                ControlMigration.wrapStateMachine(this, directory, new ReadingGrid(60), NEW_VERSION);
 
         void applyAction(long index, int formatVersion, String requestId) {
             var action = LocalAction.newBuilder()

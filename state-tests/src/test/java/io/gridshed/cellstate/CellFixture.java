@@ -22,6 +22,7 @@ import io.gridshed.proto.cell.SetEpoch;
 import io.gridshed.proto.dispatch.EventDesign;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.settlement.results.EventParticipants;
 import io.gridshed.settlement.verification.BaselineMethod;
 import io.gridshed.settlement.verification.Participant;
@@ -55,7 +56,13 @@ final class CellFixture {
 
     /** Enrolls the devices {@code d0} to {@code d<deviceCount - 1>}, whose indexes equal their numbers. */
     static CellFixture createRegion(long epoch, int deviceCount) {
+        return createRegion(epoch, deviceCount, ClusterVersion.NEWEST);
+    }
+
+    /** A state's version never falls, so a test of version 6 must start at it. */
+    static CellFixture createRegion(long epoch, int deviceCount, int formatVersion) {
         var region = new CellFixture();
+        region.formatVersion = formatVersion;
         region.applyEntry(entry -> entry.setInitializeCellId(CELL_ID));
         region.applyChange(change -> change.setSetEpoch(createEpoch(epoch)));
         region.enrollDevices(IntStream.range(0, deviceCount)

@@ -28,6 +28,7 @@ import io.gridshed.proto.center.OperatorRequest;
 import io.gridshed.proto.center.OutboxItem;
 import io.gridshed.proto.center.OutboxItemDelivered;
 import io.gridshed.proto.center.SnapshotRecord;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,7 @@ final class CenterFixture {
 
     CenterState state = new CenterState(new ResultVersionChains());
     long nowMillis = START_MILLIS;
-    int formatVersion = CenterState.FORMAT.currentVersion();
+    int formatVersion;
     private final Map<String, CellStateMachine> cells = new HashMap<>();
     private int requestCount;
 
@@ -51,6 +52,12 @@ final class CenterFixture {
     private @Nullable List<SnapshotRecord> archive;
 
     CenterFixture() {
+        this(ClusterVersion.NEWEST);
+    }
+
+    /** A state's version never falls, so a test of version 6 must start at it. */
+    CenterFixture(int formatVersion) {
+        this.formatVersion = formatVersion;
         for (String region : REGIONS) {
             applyEntry(CenterEntry.newBuilder().setRegisterCell(createCell(region, region + "-cell")));
             sendEpoch(region);
@@ -282,7 +289,11 @@ final class CenterFixture {
     }
 
     ControlResult tryAtCell(String region, ControlEntry.Builder entry) {
-        return getCell(region).applyEntry(getCell(region).getAppliedIndex() + 1, entry.build());
+        return getCell(region)
+                .applyEntry(
+                        getCell(region).getAppliedIndex() + 1,
+                        entry.setFormatVersion(Math.max(formatVersion, ClusterVersion.PREVIOUS))
+                                .build());
     }
 
     ControlResult applyAtCell(String region, ControlEntry.Builder entry) {

@@ -47,7 +47,7 @@ class DatedFieldsTest {
         table.putRate(createRate(6).setMicroUsdPerKwh(1).build());
         table.putRate(createRate(7).setEventCents(3).build());
         table.putRate(createRate(6).setSeasonCents(25).build());
-        version.advanceVersion(CenterState.FORMAT.currentVersion(), table::convertVersion5);
+        version.advanceVersion(CenterState.FORMAT.currentVersion(), table::convertVersion5, () -> {});
 
         table.putRate(createRate(6).setMicroUsdPerKwh(2).build());
 
@@ -63,7 +63,7 @@ class DatedFieldsTest {
         changeTerms(table, 6, ResourceTerms.newBuilder().setMarket("caiso").setMethod("first"));
         changeTerms(table, 7, ResourceTerms.newBuilder().setMarket("caiso").setMethod("second"));
         changeTerms(table, 6, ResourceTerms.newBuilder().setLossFactorMillionths(1_060_000));
-        version.advanceVersion(CenterState.FORMAT.currentVersion(), table::convertVersion5);
+        version.advanceVersion(CenterState.FORMAT.currentVersion(), table::convertVersion5, () -> {});
 
         changeTerms(table, 8, ResourceTerms.newBuilder().setCommitmentWatts(2));
         changeTerms(

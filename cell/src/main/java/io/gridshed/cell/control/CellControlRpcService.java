@@ -17,6 +17,7 @@ import io.gridshed.proto.forecast.CapacityForecast;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.device.OwnershipPeriods;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.server.cell.proto.DeliverEventResponse;
 import io.gridshed.server.cell.proto.GetDeviceStatusRequest;
 import io.gridshed.server.cell.proto.GetEventStatusRequest;
@@ -25,6 +26,8 @@ import io.gridshed.server.cell.proto.GetRoundDevicesRequest;
 import io.gridshed.server.cell.proto.ListLocalActionsRequest;
 import io.gridshed.server.cell.proto.ListLocalActionsResponse;
 import io.gridshed.server.cell.proto.ListOwnershipListsRequest;
+import io.gridshed.server.cell.proto.RaiseClusterVersionRequest;
+import io.gridshed.server.cell.proto.RaiseClusterVersionResponse;
 import io.gridshed.server.cell.proto.RegionControlServiceGrpc;
 import io.gridshed.server.cell.proto.RegionDeviceStatus;
 import io.gridshed.server.cell.proto.RegionEventStatus;
@@ -88,6 +91,19 @@ public final class CellControlRpcService extends RegionControlServiceGrpc.Region
                     .setAvailable(quoter.getAvailablePower())
                     .setShed(quoter.getShedPower())
                     .build();
+        });
+    }
+
+    @Override
+    public void raiseClusterVersion(
+            RaiseClusterVersionRequest request, StreamObserver<RaiseClusterVersionResponse> observer) {
+        sendResponse(observer, () -> {
+            if (request.getVersion() > ClusterVersion.NEWEST) {
+                throw createError(
+                        Status.INVALID_ARGUMENT, "This node does not support version=" + request.getVersion());
+            }
+            control.raiseClusterVersion(request.getVersion()).join();
+            return RaiseClusterVersionResponse.getDefaultInstance();
         });
     }
 

@@ -33,6 +33,7 @@ import io.gridshed.proto.cell.SealEventsEntry;
 import io.gridshed.proto.forecast.TimeSeries;
 import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
@@ -258,10 +259,17 @@ public final class ControlLog implements ControlPlane {
                 : awaitEffect(commit, () -> findRestrictedDevices(action.getAddRestriction()));
     }
 
+    /** Commits the entry that raises the log to {@code version}, unless it has that. Every member must support it. */
+    CompletableFuture<?> raiseClusterVersion(int version) {
+        return state.getClusterVersion() >= version
+                ? CompletableFuture.completedFuture(null)
+                : log.appendEntry(ClusterVersion.createEntry(version));
+    }
+
     /** Lowers the logged time to that of the other sites. Returns nothing unless they agree on an earlier time. */
     Optional<CompletableFuture<ControlResult>> resetTime(String principal) {
         return clock.findTimeBehindLog(state.getLoggedTimeMillis()).stream()
-                .mapToObj(timeMillis -> CellStateMachine.createEntry(timeMillis)
+                .mapToObj(timeMillis -> state.startEntry(timeMillis)
                         .setResetTime(ResetTimeEntry.newBuilder().setPrincipal(principal))
                         .build())
                 .findFirst()
@@ -426,7 +434,7 @@ public final class ControlLog implements ControlPlane {
                             ? "Other sites contradict this region's time. Check the clocks of all hosts."
                             : "This node's region time does not yet agree with its cell"));
         }
-        ControlEntry.Builder entry = CellStateMachine.createEntry(getRegionTimeMillis());
+        ControlEntry.Builder entry = state.startEntry(getRegionTimeMillis());
         setContent.accept(entry);
         byte[] bytes = entry.build().toByteArray();
         return bytes.length <= ReplicatedLog.MAX_ENTRY_BYTES

@@ -95,6 +95,7 @@ public final class StatusReader {
         return RegionStatus.newBuilder()
                 .setCellId(header.getCellId())
                 .setEpoch(header.getEpoch())
+                .setClusterVersion(state.getClusterVersion())
                 .setIsRebuilding(header.getIsRebuilding())
                 .setIsRestored(header.getIsRestored())
                 .setConflictsWithArchive(control.conflictsWithArchive())

@@ -8,6 +8,7 @@ import io.gridshed.cell.readings.store.ArchivedSegments;
 import io.gridshed.cell.readings.store.ReadingStore;
 import io.gridshed.cellstate.EventWindow;
 import io.gridshed.dispatch.observation.CellObservations;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.NodeContext;
@@ -30,6 +31,7 @@ import java.util.List;
 /** The readings log and store of one voter. */
 public final class CellReadings implements AutoCloseable {
     private static final Duration RETENTION_PERIOD = Duration.ofMinutes(30);
+    private static final Duration VERSION_PERIOD = Duration.ofSeconds(1);
     private static final Duration ADMISSION_PERIOD = Duration.ofSeconds(20);
     private static final Duration ARCHIVING_PERIOD = Duration.ofMinutes(1);
     private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(1);
@@ -144,6 +146,10 @@ public final class CellReadings implements AutoCloseable {
                 "readings-admission",
                 ADMISSION_PERIOD,
                 new ReadingAdmission(readings.log, readings.stateMachine)::maintainLog);
+        readings.tasks.repeatTask(
+                "readings-version",
+                VERSION_PERIOD,
+                () -> readings.raiseClusterVersion(control.getState().getClusterVersion()));
         context.liveConfig().forEachRegion(region -> readings.startForwarder(context, region));
         readings.storeReaders.repeatTask("readings-archiving", ARCHIVING_PERIOD, readings::archivePartitions);
         readings.tasks.repeatTask(
@@ -216,6 +222,12 @@ public final class CellReadings implements AutoCloseable {
         if (log.getStatus().isLeader() && control.isClockConfirmed()) {
             archivers.forEach(
                     archiver -> archiver.archivePartitions(uploads.validator().getRetentionStartMillis()));
+        }
+    }
+
+    private void raiseClusterVersion(int controlVersion) {
+        if (stateMachine.getClusterVersion() < controlVersion && log.getStatus().isLeader()) {
+            log.appendEntry(ClusterVersion.createEntry(controlVersion)).join();
         }
     }
 

@@ -15,6 +15,7 @@ import io.gridshed.proto.readings.ReadingsEntry;
 import io.gridshed.proto.readings.ReadingsSnapshot;
 import io.gridshed.proto.readings.UploadEntry;
 import io.gridshed.proto.results.ResultEntryOutcome;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.format.StoredFormat;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.settlement.premises.PremisesGrid;
@@ -39,8 +40,15 @@ import org.slf4j.LoggerFactory;
 /** Applies the readings log to the reading store and the result versions. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private static final Logger LOG = LoggerFactory.getLogger(ReadingsStateMachine.class);
-    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 5);
-    private static final int SNAPSHOT_VERSION = 2;
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, ClusterVersion.NEWEST);
+    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("readings snapshot", 2, ClusterVersion.NEWEST);
+
+    /** The version of every entry with a command. Only {@link ClusterVersion#createEntry} has a higher one. */
+    private static final int COMMAND_VERSION = 5;
+
+    private static final int SNAPSHOT_VERSION_BEFORE_7 = 2;
+    private static final ReadingsEntry VERSION_7_ENTRY =
+            ReadingsEntry.newBuilder().setFormatVersion(ClusterVersion.NEWEST).build();
     private static final String STATE_FILE = "state";
     private static final String STORE_DIRECTORY = "store";
     private static final String RESULTS_DIRECTORY = "results";
@@ -55,6 +63,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private final RetentionPins pins;
     private final Supplier<ArchivedSegments> archive;
     private volatile boolean isArchiveMarked;
+    private volatile int clusterVersion = ClusterVersion.PREVIOUS;
     private final ReadingOutbox outbox = new ReadingOutbox();
     private final RegisterTable registers = new RegisterTable();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
@@ -85,13 +94,30 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     }
 
     public static ReadingsEntry.Builder createEntry() {
-        return ReadingsEntry.newBuilder().setFormatVersion(ENTRY_FORMAT.currentVersion());
+        return ReadingsEntry.newBuilder().setFormatVersion(COMMAND_VERSION);
+    }
+
+    /** Returns the readings log's {@link ClusterVersion}, which follows that of the control log. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** If false, the state must stay what release 0.3.0 derives from the log. */
+    public boolean isAtLeastVersion7() {
+        return clusterVersion > ClusterVersion.PREVIOUS;
     }
 
     @Override
     public byte[] applyEntry(long index, byte[] bytes) {
         ReadingsEntry entry = parseMessage(ReadingsEntry.parser(), bytes, "The readings log entry at index=" + index);
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
+        if (entry.equals(VERSION_7_ENTRY)) {
+            if (!isAtLeastVersion7()) {
+                clusterVersion = ClusterVersion.NEWEST;
+                convertVersion6();
+            }
+            return NO_RESULT;
+        }
         byte[] uploadedChunks;
         try {
             uploadedChunks = validator.checkEntry(entry);
@@ -137,10 +163,13 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return NO_RESULT;
     }
 
+    /** Derives what a state of version 6 lacks. It runs during events, so it must be quick, and may use only that state. */
+    private void convertVersion6() {}
+
     @Override
     public Snapshot captureSnapshot() {
         var state = ReadingsSnapshot.newBuilder()
-                .setFormatVersion(SNAPSHOT_VERSION)
+                .setFormatVersion(isAtLeastVersion7() ? clusterVersion : SNAPSHOT_VERSION_BEFORE_7)
                 .setIntervalSeconds(grid.getIntervalSeconds())
                 .setIsIntervalLogged(interval.isLogged())
                 .setIsArchiveMarked(isArchiveMarked)
@@ -163,10 +192,8 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
         var state = ReadingsSnapshot.parseFrom(Files.readAllBytes(directory.resolve(STATE_FILE)));
-        if (state.getFormatVersion() != SNAPSHOT_VERSION) {
-            throw new IOException("Snapshot %s has formatVersion=%d, expected %d"
-                    .formatted(directory, state.getFormatVersion(), SNAPSHOT_VERSION));
-        }
+        SNAPSHOT_FORMAT.checkVersion(state.getFormatVersion());
+        clusterVersion = Math.max(state.getFormatVersion(), ClusterVersion.PREVIOUS);
         interval.restoreState(state);
         isArchiveMarked = state.getIsArchiveMarked();
         registers.restoreRegisters(state.getRegistersList());

@@ -45,7 +45,10 @@ public record ReadingsStorage(ReadingStore store, Function<StateMachine, Replica
             var precondition =
                     controlReady.copy().completeOnTimeout(null, MAX_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
             ReplicatedLog log = RaftLog.startLogAfter(
-                    precondition, options, LogMigrations.wrapReadings(stateMachine, controlReady));
+                    precondition,
+                    options,
+                    LogMigrations.wrapReadings(
+                            stateMachine, controlReady, context.config().getInitialClusterVersion()));
             var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
             return log;
         });

@@ -9,6 +9,7 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.PageInputs;
+import io.gridshed.server.upgrade.Release;
 import io.gridshed.settlement.results.EventParticipants;
 import io.gridshed.settlement.results.ParticipantPages;
 import io.gridshed.settlement.verification.VerificationParameters;
@@ -82,14 +83,14 @@ final class PageSharing {
             return inputs.createPages();
         }
         throw Status.FAILED_PRECONDITION
-                .withDescription("This node's release or inputs of event_id=%s differ from the caller's"
+                .withDescription("This node's code or inputs of event_id=%s differ from the caller's"
                         .formatted(expected.getEventId()))
                 .asRuntimeException();
     }
 
     private static PageInputs describeInputs(Inputs inputs, EventParticipants devices) {
         return PageInputs.newBuilder()
-                .setRelease(String.valueOf(PageSharing.class.getPackage().getImplementationVersion()))
+                .setRelease(Release.getCodeHash())
                 .setEventId(inputs.cut.event().getEventId())
                 .setControlIndex(inputs.cut.controlIndex())
                 .setReadingsIndex(inputs.readings.readingsIndex())

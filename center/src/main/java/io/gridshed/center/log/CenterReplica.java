@@ -6,6 +6,7 @@ import io.gridshed.centerstate.CenterState;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.DecisionCopy;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
@@ -16,6 +17,7 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.log.LargeRequestGate;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.task.TimedWaiter;
+import io.gridshed.server.upgrade.UpgradeProblems;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -174,6 +176,29 @@ public final class CenterReplica {
         stateMachine.signalChange();
     }
 
+    /** Returns the version of this node's state, which may be out of date. Does not block. */
+    public int getClusterVersion() {
+        return stateMachine.getClusterVersion();
+    }
+
+    /** See {@link CenterState#isAtLeastVersion7}. False may be out of date. Does not block. */
+    public boolean isAtLeastVersion7() {
+        return getClusterVersion() > ClusterVersion.PREVIOUS;
+    }
+
+    /** See {@link UpgradeProblems#requireVersion7}. Must not be called under the state's lock. */
+    public void requireVersion7(String feature) {
+        UpgradeProblems.requireVersion7(
+                isAtLeastVersion7() || readCurrentState(CenterState::isAtLeastVersion7), feature);
+    }
+
+    /** Commits the entry that raises the log to {@code version}, unless it has that. Every member must support it. */
+    public void raiseClusterVersion(int version) {
+        if (getClusterVersion() < version) {
+            Futures.awaitResult(log.appendEntry(ClusterVersion.createEntry(version)));
+        }
+    }
+
     /** Commits {@code content}, and returns the state machine's result. */
     public byte[] appendEntry(CenterEntry.Builder content) {
         int requestBytes = content.getRequest().getSerializedSize();
@@ -182,7 +207,7 @@ public final class CenterReplica {
     }
 
     public CompletableFuture<AppliedEntry> appendEntryAsync(CenterEntry.Builder content) {
-        return log.appendEntry(content.setFormatVersion(CenterState.FORMAT.currentVersion())
+        return log.appendEntry(content.setFormatVersion(getClusterVersion())
                 .setIsTimeUnchecked(timeSource.isUnchecked())
                 .setTimeMillis(getEpochMillis())
                 .addAllRegions(regions)

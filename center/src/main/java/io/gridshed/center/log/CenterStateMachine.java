@@ -38,7 +38,7 @@ public final class CenterStateMachine implements StateMachine {
 
     private final TimedWaiter waiter;
     private final RecordStorage storage;
-    private CenterState state;
+    private volatile CenterState state;
     private volatile Runnable topologyListener = () -> {};
 
     public CenterStateMachine(ResultVersionChains resultVersions) {
@@ -103,6 +103,11 @@ public final class CenterStateMachine implements StateMachine {
     /** See {@link CenterState#recoverFromCells}. No log may be driving this instance. */
     public void recoverFromCells(CenterRecovery.Inputs inputs) {
         state.recoverFromCells(inputs);
+    }
+
+    /** Does not wait for the lock. */
+    public int getClusterVersion() {
+        return state.getClusterVersion();
     }
 
     /** Runs {@code reader} under the lock. It must not block, or keep a mutable part of the state. */

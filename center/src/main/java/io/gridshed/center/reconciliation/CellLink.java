@@ -19,6 +19,8 @@ import io.gridshed.server.cell.proto.GetRoundDevicesRequest;
 import io.gridshed.server.cell.proto.ListLocalActionsRequest;
 import io.gridshed.server.cell.proto.ListLocalActionsResponse;
 import io.gridshed.server.cell.proto.ListOwnershipListsRequest;
+import io.gridshed.server.cell.proto.RaiseClusterVersionRequest;
+import io.gridshed.server.cell.proto.RaiseClusterVersionResponse;
 import io.gridshed.server.cell.proto.RegionControlServiceGrpc;
 import io.gridshed.server.cell.proto.RegionControlServiceGrpc.RegionControlServiceBlockingStub;
 import io.gridshed.server.cell.proto.RegionDeviceStatus;
@@ -140,6 +142,13 @@ public final class CellLink {
             isCutOff = true;
             throw e;
         }
+    }
+
+    /** Every node and connector must support {@code version}. */
+    public CompletableFuture<RaiseClusterVersionResponse> raiseClusterVersion(int version) {
+        var request =
+                RaiseClusterVersionRequest.newBuilder().setVersion(version).build();
+        return callRegion(callTimeout, CHANGE_HEDGE_DELAY, stub -> stub.raiseClusterVersion(request));
     }
 
     /** An answer proves that the region had a quorum after this call. */

@@ -15,6 +15,7 @@ import io.gridshed.proto.center.EventsFinished;
 import io.gridshed.proto.center.MergeLocalAction;
 import io.gridshed.proto.center.RecordRollback;
 import io.gridshed.proto.center.Rollback;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cell.proto.ListLocalActionsResponse;
@@ -67,6 +68,11 @@ final class CellSupervisor {
         RegionStatus status = fetchStatus();
         if (replica.isLeader()) {
             detectRollback(cellBeforeCall, status);
+        }
+        // A cell that was added or restored after the finalization gets the center's version before its epoch.
+        if (replica.isLeader()
+                && Math.max(status.getClusterVersion(), ClusterVersion.PREVIOUS) < replica.getClusterVersion()) {
+            Futures.awaitResult(link.raiseClusterVersion(replica.getClusterVersion()));
         }
         if (replica.isLeader() && status.getEpoch() == 0 && !status.getCellId().isEmpty()) {
             assignEpoch(status.getCellId(), status.getIsRestored());

@@ -225,6 +225,10 @@ final class SiteRestorer {
             }
         }
         checkCenterHasHistory();
+        // A cell's state may have what only its version can hold.
+        cells.values()
+                .forEach(cell ->
+                        LogMigrations.applyCheckpoint(LogKind.CENTER, center, lastIndex, cell.getClusterVersion()));
         // As in a return to a backup, whose regions can be newer than its center, every cell is then rebuilt.
         boolean losesArchivedChanges = source.acceptsDataLoss()
                 && restoredSites.containsAll(config.getSiteNames())
@@ -306,7 +310,7 @@ final class SiteRestorer {
 
     private long loadLog(String site, LogKind log, StateMachine stateMachine) throws IOException {
         long lastIndex = source.loadLog(site, log, getArchive(site, log), stateMachine, staging.createDirectory());
-        LogMigrations.applyCheckpoint(log, stateMachine, lastIndex);
+        LogMigrations.applyCheckpoint(log, stateMachine, lastIndex, config.getInitialClusterVersion());
         return lastIndex;
     }
 

@@ -9,6 +9,7 @@ import io.gridshed.cell.control.ControlStateMachine;
 import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
@@ -90,14 +91,15 @@ class ReleasedHistoryTest {
         if (history.toString().endsWith("center")) {
             var center = new CenterStateMachine(new ResultVersionChains());
             return new Replica(
-                    LogMigrations.wrapStateMachine(LogKind.CENTER, center, directory, 60),
+                    LogMigrations.wrapStateMachine(LogKind.CENTER, center, directory, 60, ClusterVersion.PREVIOUS),
                     () -> center.readState(CenterState::captureSnapshot)
                             .flatMap(SnapshotDigest::normalizeMessage)
                             .toList());
         }
         var region = new CellStateMachine();
         return new Replica(
-                LogMigrations.wrapStateMachine(LogKind.CONTROL, new ControlStateMachine(region), directory, 60),
+                LogMigrations.wrapStateMachine(
+                        LogKind.CONTROL, new ControlStateMachine(region), directory, 60, ClusterVersion.PREVIOUS),
                 () -> region.captureSnapshot()
                         .flatMap(SnapshotDigest::normalizeMessage)
                         .toList());

@@ -12,6 +12,7 @@ import io.gridshed.files.format.Mappers;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.registry.format.ClusterVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code cluster.yaml}, which is the same on every node.
  *
+ * @param formatVersion 1 for a cluster that a release up to 0.3.0 created, else 2. See {@link #getInitialClusterVersion}.
  * @param readingIntervalS the deployment's interval grid, in seconds
  * @param settings overrides of each subsystem's defaults, by section name
  * @param topologyVersion that of the {@link Topology} from which the regions and nodes derive, or 0
@@ -39,7 +41,7 @@ public record ClusterConfig(
         Map<String, JsonNode> settings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorConfig> connectors,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int topologyVersion) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
     /** The site of the center's nodes. */
     public static final String CENTER = CenterState.CENTER_SITE;
 
@@ -49,8 +51,8 @@ public record ClusterConfig(
 
     public ClusterConfig {
         checkArgument(
-                formatVersion == FORMAT_VERSION,
-                "format_version=%s is not supported; expected %s",
+                formatVersion >= 1 && formatVersion <= FORMAT_VERSION,
+                "format_version=%s is not supported; expected 1 to %s",
                 formatVersion,
                 FORMAT_VERSION);
         checkArgument(
@@ -107,6 +109,12 @@ public record ClusterConfig(
         List<String> sites = new ArrayList<>(getRegionNames());
         sites.addFirst(CENTER);
         return sites;
+    }
+
+    /** Returns the version at which an empty or a restored log starts. Release 0.3.0 reads only {@code format_version} 1. */
+    @JsonIgnore
+    public int getInitialClusterVersion() {
+        return formatVersion == 1 ? ClusterVersion.PREVIOUS : ClusterVersion.NEWEST;
     }
 
     @JsonIgnore

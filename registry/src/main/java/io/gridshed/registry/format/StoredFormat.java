@@ -1,10 +1,10 @@
 package io.gridshed.registry.format;
 
 /**
- * A stored format and the range of its versions that this release reads. It writes only {@code currentVersion}.
+ * A stored format and the range of its versions that this release reads. A log writes the {@link ClusterVersion} that it has.
  *
  * <p>A reader calls {@link #checkVersion}, and migrates an older version in memory. Stored bytes are never rewritten in
- * place: the next snapshot has the current version. {@code docs/reference/formats.md} has the rules for a change.
+ * place: the next snapshot has the state's version.
  */
 public record StoredFormat(String name, int oldestVersion, int currentVersion) {
     /** @throws IllegalStateException if this release cannot read {@code formatVersion} */

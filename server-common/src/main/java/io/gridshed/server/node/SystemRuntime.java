@@ -48,7 +48,8 @@ final class SystemRuntime implements NodeRuntime {
                         kind,
                         stateMachine,
                         context.dataDirectory(),
-                        context.config().readingIntervalS()));
+                        context.config().readingIntervalS(),
+                        context.config().getInitialClusterVersion()));
     }
 
     @Override

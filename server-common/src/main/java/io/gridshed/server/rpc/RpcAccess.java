@@ -29,6 +29,7 @@ final class RpcAccess {
                     .put("RegionControlService/GetRoundDevices", Caller.CENTER)
                     .put("RegionControlService/ListLocalActions", Caller.CENTER)
                     .put("RegionControlService/ListOwnershipLists", Caller.CENTER)
+                    .put("RegionControlService/RaiseClusterVersion", Caller.CENTER)
                     .put("RegionControlService/QuoteEvent", Caller.CENTER)
                     .put("RegionControlService/ForecastCapacity", Caller.CENTER)
                     .put("RegionReadingsService/CheckReadings", Caller.CENTER)

@@ -102,7 +102,7 @@ class ClusterConfigTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            format_version: 1       | format_version: 2      | format_version=2 is not supported
+            format_version: 2       | format_version: 3      | format_version=3 is not supported
             reading_interval_s: 300 | reading_interval_s: 7  | reading_interval_s=7 must divide 3600
             id: north-2             | id: north-1            | node north-1 is listed twice
             site: north             | site: south            | site=south is not listed

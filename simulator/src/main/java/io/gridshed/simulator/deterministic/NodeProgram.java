@@ -9,6 +9,7 @@ import io.gridshed.client.auth.Principal;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.http.Problems;
@@ -121,6 +122,11 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
 
     @Override
     public final ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
+        int initialVersion = context.config().getInitialClusterVersion();
+        if (initialVersion > ClusterVersion.PREVIOUS) {
+            // A simulated log has no checkpoint, and its first entry has no content.
+            stateMachine.applyEntry(1, ClusterVersion.createEntry(initialVersion));
+        }
         logs.put(kind, requireNonNull(groups.get(kind)).startReplica(process, stateMachine));
         return getLog(kind);
     }
