@@ -199,6 +199,7 @@ def main() -> int:
     sampler.is_stopped.set()
     sampler.join()
     directory = arguments.directory / "peak-event"
+    subprocess.run([arguments.launcher, "history", "export", str(directory)], check=True, stdout=sys.stderr)
     print_start_phases(progress, sampler)
     print_command_phases(directory, sampler)
     print_verification_phase(directory, sampler)

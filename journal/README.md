@@ -211,6 +211,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 
 ## Simulator and checkers
 
+- [A binary history, checked in partitions](binary-history.md)
 - [Running millions of agents in one process](simulator-event-loops.md)
 - [The simulator's CPU per datagram, and the set-up of a run](simulator-cost.md)
 - [A simulator that hides less](simulator-strictness.md)

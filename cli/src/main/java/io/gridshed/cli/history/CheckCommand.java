@@ -30,8 +30,7 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws JsonProcessingException {
-        CheckReport report = HistoryChecker.checkHistory(
-                new HistoryReader(historyDirectory), command.commandLine().getErr()::println);
+        CheckReport report = HistoryChecker.checkHistory(new HistoryReader(historyDirectory));
         PrintWriter output = command.commandLine().getOut();
         if (isJson) {
             output.println(Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(report));

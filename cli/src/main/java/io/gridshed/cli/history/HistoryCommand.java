@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "history",
         description = "Examine the history that a scenario recorded.",
-        subcommands = CheckCommand.class)
+        subcommands = {CheckCommand.class, ExportCommand.class})
 public final class HistoryCommand {}

@@ -59,7 +59,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
     }
 
     @Override
-    void finishCheck() {
+    void finishDevices() {
         for (int device = 0; device < hasNewerInTransit.length; device++) {
             checkRelease(device, facts.endMicros);
             checkReturn(device, facts.endMicros - RunFacts.TRANSIT_MICROS);

@@ -14,7 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The enrolled devices under dense indexes. Immutable after construction. */
+/** The devices of one partition under dense indexes. Immutable after construction. */
 final class DeviceFacts {
     /**
      * Shared by all devices with equal attributes.
@@ -52,6 +52,9 @@ final class DeviceFacts {
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final List<Attributes> attributes = new ArrayList<>();
 
+    /** Has no device. */
+    DeviceFacts() {}
+
     DeviceFacts(HistorySource source, ListMultimap<String, OperatorRecord> attemptsByRequestId) {
         Interner<Attributes> interner = Interners.newStrongInterner();
         source.forEachRow(
@@ -85,8 +88,7 @@ final class DeviceFacts {
                             .mapToLong(OperatorRecord::receivedMicros)
                             .min()
                             .orElse(RunFacts.NEVER));
-            for (String deviceId : attempt.deviceIds()) {
-                int device = getIndex(deviceId);
+            for (int device : findIndexes(attempt.deviceIds())) {
                 Attributes old = attributes.get(device);
                 List<String> regions = Stream.concat(old.regions().stream(), Stream.of(destination))
                         .distinct()
@@ -107,7 +109,7 @@ final class DeviceFacts {
         }
     }
 
-    private synchronized void addDevice(String deviceId, Attributes deviceAttributes) {
+    private void addDevice(String deviceId, Attributes deviceAttributes) {
         if (!DeviceIdTable.isValidId(deviceId) || deviceIds.addId(deviceId) != attributes.size()) {
             throw new InvalidInputException("devices.csv: device_id=" + deviceId + " is repeated or invalid");
         }
@@ -125,6 +127,14 @@ final class DeviceFacts {
                     "The history names device_id=" + deviceId + ", which is not in devices.csv");
         }
         return index;
+    }
+
+    /** Leaves out the devices of other partitions. */
+    int[] findIndexes(List<String> ids) {
+        return ids.stream()
+                .mapToInt(deviceIds::findIndex)
+                .filter(index -> index != DeviceIdTable.NOT_FOUND)
+                .toArray();
     }
 
     String getDeviceId(int device) {

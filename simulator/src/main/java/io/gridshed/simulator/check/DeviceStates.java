@@ -5,7 +5,7 @@ import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import org.jspecify.annotations.Nullable;
 
-/** Each device as its log rows so far show it. Threads may update different devices concurrently. */
+/** Each device as its log rows so far show it.  */
 final class DeviceStates {
     final long[] appliedEpoch;
     final long[] appliedIndex;

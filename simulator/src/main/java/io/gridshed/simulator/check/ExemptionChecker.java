@@ -43,8 +43,7 @@ final class ExemptionChecker extends PromiseChecker {
     }
 
     private void addExemption(OperatorRecord attempt) {
-        for (String deviceId : attempt.deviceIds()) {
-            int device = facts.devices.getIndex(deviceId);
+        for (int device : facts.devices.findIndexes(attempt.deviceIds())) {
             if (RunFacts.isCommitted(attempt)
                     && facts.faults.areConnected(
                             List.copyOf(facts.faults.getSites()),
@@ -89,7 +88,7 @@ final class ExemptionChecker extends PromiseChecker {
     }
 
     @Override
-    void finishCheck() {
+    void finishDevices() {
         for (int device = 0; device < optedOutSinceMicros.length; device++) {
             checkStopped(device, facts.endMicros);
             checkReleased(device, facts.endMicros);

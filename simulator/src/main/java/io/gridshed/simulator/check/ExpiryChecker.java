@@ -104,7 +104,7 @@ final class ExpiryChecker extends PromiseChecker {
     }
 
     @Override
-    void finishCheck() {
+    void finishDevices() {
         for (int device = 0; device < reportedExpiryMicros.length; device++) {
             if (facts.deviceStates.isCurtailing[device]) {
                 checkUnexpired(device, facts.endMicros, 0, 0);

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 
 /**
  * Which intervals of a device another event or region may own, from the rounds, the moves and what the device obeyed.
- * All rounds are added before the first device row. Threads may add the rows of different devices concurrently.
+ * All rounds are added before the first device row.
  */
 final class IntervalClaims {
     /** A device can apply a command this long after a later round has superseded it. */

@@ -25,9 +25,15 @@ final class MissingCases {
         }
     }
 
+    void addFindings(DeviceFindings findings) {
+        if (findings.hasExemptedSelection()) {
+            exercisedPromises.add(Promise.P6);
+        }
+    }
+
     void addRound(RoundRecord round) {
         EventFacts event = facts.findEvent(round.eventId());
-        if (event == null || round.addedDeviceIds().isEmpty()) {
+        if (event == null || round.addedCount() == 0) {
             return;
         }
         // A command needs time to reach a device, and a scheduled one to take effect.
@@ -56,6 +62,7 @@ final class MissingCases {
                 exercisedPromises.add(Promise.P4);
             } else if (attempt.action().equals(OperatorRecord.SET_EXEMPTION)
                     && !exercisedPromises.contains(Promise.P6)
+                    && !round.addedDeviceIds().isEmpty()
                     && round.addedDeviceIds().stream().anyMatch(Set.copyOf(attempt.deviceIds())::contains)) {
                 exercisedPromises.add(Promise.P6);
             }

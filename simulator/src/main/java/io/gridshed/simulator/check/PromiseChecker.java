@@ -6,44 +6,47 @@ import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
- * Checks one promise while the history streams past. The hooks are called in the order of their declaration. Only {@link
- * #checkDeviceRow} is called concurrently, and then for different devices.
+ * Checks one promise while the history streams past. Each partition has an instance, which gets the hooks up to {@link
+ * #finishDevices} in the order of their declaration. One more, without devices, gets the others. Not thread-safe.
  */
 abstract class PromiseChecker {
-    private static final int MAX_SAMPLE_COUNT = 5;
+    static final int MAX_SAMPLE_COUNT = 5;
 
     final RunFacts facts;
     private final Promise promise;
-    private final LongAdder caseCount = new LongAdder();
-    private final LongAdder undecidedCount = new LongAdder();
-    private final AtomicLong violationCount = new AtomicLong();
-    private final Queue<String> samples = new ConcurrentLinkedQueue<>();
+    private final List<String> samples = new ArrayList<>();
+    private long caseCount;
+    private long undecidedCount;
+    private long violationCount;
 
     PromiseChecker(Promise promise, RunFacts facts) {
         this.promise = promise;
         this.facts = facts;
     }
 
-    void checkRound(RoundRecord round) {}
+    /** {@code round} adds some of the partition's devices. */
+    void addRoundDevices(RoundRecord round) {}
 
     /** {@link RunFacts#deviceStates} shows the device as it was before {@code row}. */
     void checkDeviceRow(int device, DeviceLogRow row) {}
 
     void checkResultRow(ResultRowRecord row) {}
 
-    void finishCheck() {}
+    void finishDevices() {}
+
+    /** {@code round} lists no devices. */
+    void checkRound(RoundRecord round) {}
+
+    void finishRun(DeviceFindings findings) {}
 
     /** Counts one case, and a violation unless {@code isSatisfied}. */
     final void checkCase(boolean isSatisfied, Supplier<String> violation) {
-        caseCount.increment();
+        caseCount++;
         if (!isSatisfied) {
             reportViolation(violation);
         }
@@ -51,25 +54,30 @@ abstract class PromiseChecker {
 
     /** Counts a reachable device that had been sent no release when the history ended, before its time limit. */
     final void countUndecidedCase() {
-        undecidedCount.increment();
+        undecidedCount++;
     }
 
     final void reportViolation(Supplier<String> violation) {
-        if (violationCount.incrementAndGet() <= MAX_SAMPLE_COUNT) {
+        if (++violationCount <= MAX_SAMPLE_COUNT) {
             samples.add(violation.get());
         }
     }
 
-    final CheckReport.PromiseResult getResult(MissingCases missingCases) {
+    final DeviceFindings.Tally getTally() {
+        return new DeviceFindings.Tally(caseCount, violationCount, undecidedCount, List.copyOf(samples));
+    }
+
+    final CheckReport.PromiseResult getResult(DeviceFindings findings, MissingCases missingCases) {
+        DeviceFindings.Tally tally = getTally().addTally(findings.tallies().get(promise.ordinal()));
         return new CheckReport.PromiseResult(
                 promise,
                 promise.getStatement(),
                 facts.claimedPromises.contains(promise.name()),
-                caseCount.sum() > 0 ? null : missingCases.findReason(promise).orElse(null),
-                caseCount.sum(),
-                violationCount.get(),
-                undecidedCount.sum(),
-                List.copyOf(samples));
+                tally.caseCount() > 0 ? null : missingCases.findReason(promise).orElse(null),
+                tally.caseCount(),
+                tally.violationCount(),
+                tally.undecidedCount(),
+                tally.samples());
     }
 
     /** Names a row by the columns under which it can be found in the device log. */

@@ -111,12 +111,12 @@ final class ReadingCountChecker extends PromiseChecker {
 
     ReadingCountChecker(RunFacts facts) {
         super(Promise.P7, facts);
-        intervalSeconds = facts.source.readRun().intervalSeconds();
+        intervalSeconds = facts.intervalSeconds;
         claims = new IntervalClaims(facts, intervalSeconds);
     }
 
     @Override
-    void checkRound(RoundRecord round) {
+    void addRoundDevices(RoundRecord round) {
         claims.addRound(round);
     }
 
@@ -140,7 +140,7 @@ final class ReadingCountChecker extends PromiseChecker {
     }
 
     @Override
-    void finishCheck() {
+    void finishDevices() {
         if (versions.isEmpty()) {
             return;
         }

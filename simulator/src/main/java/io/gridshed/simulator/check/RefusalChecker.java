@@ -32,7 +32,7 @@ final class RefusalChecker extends PromiseChecker {
     }
 
     @Override
-    void finishCheck() {
+    void finishRun(DeviceFindings findings) {
         for (OperatorRecord attempt : facts.attempts) {
             if (attempt.outcome() == OperatorRecord.Outcome.REFUSED) {
                 checkCase(

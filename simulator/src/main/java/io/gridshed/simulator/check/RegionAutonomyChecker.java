@@ -72,7 +72,7 @@ final class RegionAutonomyChecker extends PromiseChecker {
     }
 
     @Override
-    void finishCheck() {
+    void finishRun(DeviceFindings findings) {
         roundTimes.forEach((regionalEvent, times) -> {
             EventFacts event = facts.findEvent(regionalEvent.eventId());
             RangeSet<Long> periods = autonomousPeriods.get(regionalEvent.region());

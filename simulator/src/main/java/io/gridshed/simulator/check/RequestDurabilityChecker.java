@@ -1,12 +1,10 @@
 package io.gridshed.simulator.check;
 
-import io.gridshed.simulator.history.DeviceLogRow;
-import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.RoundRecord;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * P3: nothing after a response contradicts it. A replay is not refused, later responses and rounds build on its
@@ -16,7 +14,7 @@ final class RequestDurabilityChecker extends PromiseChecker {
     /** How long an event must have been due before the absence of any trace of it counts as its loss. */
     private static final long START_TIMEOUT_MICROS = 60 * RunFacts.MICROS_PER_SECOND;
 
-    private final Set<String> startedEventIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> startedEventIds = new HashSet<>();
 
     RequestDurabilityChecker(RunFacts facts) {
         super(Promise.P3, facts);
@@ -37,7 +35,7 @@ final class RequestDurabilityChecker extends PromiseChecker {
             Long revision = attempt.eventRevision();
             if (attempt.action().equals(OperatorRecord.CANCEL_EVENT)) {
                 checkCase(
-                        round.addedDeviceIds().isEmpty(),
+                        round.addedCount() == 0,
                         () -> describeRound(round) + ": adds devices after " + describeAttempt(attempt));
             } else if (revision != null) {
                 checkCase(
@@ -49,16 +47,8 @@ final class RequestDurabilityChecker extends PromiseChecker {
     }
 
     @Override
-    void checkDeviceRow(int device, DeviceLogRow row) {
-        LoggedCommand command = row.command();
-        // The lookup takes no lock, and nearly always finds the event.
-        if (command != null && !startedEventIds.contains(command.eventId())) {
-            startedEventIds.add(command.eventId());
-        }
-    }
-
-    @Override
-    void finishCheck() {
+    void finishRun(DeviceFindings findings) {
+        startedEventIds.addAll(findings.commandedEventIds());
         for (EventFacts event : facts.events.values()) {
             for (OperatorRecord earlier : event.committedAttempts) {
                 checkReplays(earlier);

@@ -7,13 +7,11 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import io.gridshed.simulator.history.ResultRecord;
-import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P8: a version reads the same every time, names its predecessor's hash, has rows that add up to its total, and never
@@ -27,7 +25,6 @@ final class ResultVersionChecker extends PromiseChecker {
     private static final int MIN_VERSION_AFTER_REBUILD = 1_000_000;
 
     private final ImmutableListMultimap<ResultVersionKey, ResultRecord> reads;
-    private final Map<ResultVersionKey, Double> rowTotalsWattHours = new HashMap<>();
 
     ResultVersionChecker(RunFacts facts) {
         super(Promise.P8, facts);
@@ -35,18 +32,12 @@ final class ResultVersionChecker extends PromiseChecker {
     }
 
     @Override
-    void checkResultRow(ResultRowRecord row) {
-        rowTotalsWattHours.merge(
-                ResultVersionKey.fromRow(row), Objects.requireNonNullElse(row.shedWattHours(), 0.0), Double::sum);
-    }
-
-    @Override
-    void finishCheck() {
+    void finishRun(DeviceFindings findings) {
         for (ResultVersionKey key : reads.keySet()) {
             ResultRecord first = reads.get(key).getFirst();
             reads.get(key).forEach(read -> checkUnchanged(key, first, read));
             checkChain(key, first);
-            checkRowTotal(key, first);
+            checkRowTotal(key, first, findings.shedWattHoursByVersion().get(key.toString()));
             checkRetained(key, first);
         }
     }
@@ -102,8 +93,7 @@ final class ResultVersionChecker extends PromiseChecker {
                 () -> key + " has previous_manifest_hash=" + previousHash + ", which is not its predecessor's hash");
     }
 
-    private void checkRowTotal(ResultVersionKey key, ResultRecord manifest) {
-        Double totalWattHours = rowTotalsWattHours.get(key);
+    private void checkRowTotal(ResultVersionKey key, ResultRecord manifest, @Nullable Double totalWattHours) {
         if (totalWattHours != null) {
             checkCase(
                     Math.abs(totalWattHours - manifest.verifiedShedKilowattHours() * 1000) < 0.5,

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The small parts of a history, which are read whole before the large ones stream past the checkers. */
+/** The small parts of a history, which are read whole before the large ones stream past the checkers, and the devices of one partition. */
 final class RunFacts {
     static final long NEVER = Long.MAX_VALUE;
     static final long MICROS_PER_SECOND = 1_000_000;
@@ -30,6 +30,7 @@ final class RunFacts {
 
     final HistorySource source;
     final long endMicros;
+    final int intervalSeconds;
 
     /** The names of the promises that the run must put to the test. */
     final List<String> claimedPromises;
@@ -43,19 +44,38 @@ final class RunFacts {
     final DeviceStates deviceStates;
     final FaultTimeline faults;
     final VendorQueues vendorQueues;
-    final Map<String, EventFacts> events = new HashMap<>();
+    final Map<String, EventFacts> events;
 
+    /** Shares all of {@code run} but its devices. */
+    RunFacts(RunFacts run, HistorySource partition) {
+        source = partition;
+        endMicros = run.endMicros;
+        intervalSeconds = run.intervalSeconds;
+        claimedPromises = run.claimedPromises;
+        attempts = run.attempts;
+        attemptsByRequestId = run.attemptsByRequestId;
+        manifests = run.manifests;
+        faults = run.faults;
+        events = run.events;
+        devices = new DeviceFacts(partition, attemptsByRequestId);
+        deviceStates = new DeviceStates(devices.getCount());
+        vendorQueues = new VendorQueues(this);
+    }
+
+    /** Has no device. */
     RunFacts(HistorySource source) {
+        events = new HashMap<>();
         this.source = source;
         RunRecord run = source.readRun();
         endMicros = run.startMicros() + Math.round(run.durationSeconds() * MICROS_PER_SECOND);
+        intervalSeconds = run.intervalSeconds();
         claimedPromises = run.promises();
         attempts = source.readRecords(HistoryFile.OPERATOR).stream()
                 .sorted(comparingLong(OperatorRecord::sentMicros))
                 .toList();
         attemptsByRequestId = Multimaps.index(attempts, OperatorRecord::requestId);
         manifests = source.readRecords(HistoryFile.RESULTS);
-        devices = new DeviceFacts(source, attemptsByRequestId);
+        devices = new DeviceFacts();
         deviceStates = new DeviceStates(devices.getCount());
         vendorQueues = new VendorQueues(this);
         faults = new FaultTimeline(run.nodes(), source.readRecords(HistoryFile.SERVER_FAULTS));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last command that a vendor has accepted for each of its devices, which a {@code transmitted} row records. The
- * bounds of docs/reference/vendor-clouds.md end there. Threads may update different devices concurrently.
+ * bounds of docs/reference/vendor-clouds.md end there.
  */
 final class VendorQueues {
     /** The adapter's timeout of 5 s, plus the 30 s in which a vendor may still process the request. */

@@ -37,4 +37,8 @@ public record FleetOptions(
             int threadCount) {
         this(population, shard, credentialsFile, certificateAuthorityFile, history, threadCount, false, List.of());
     }
+
+    public FleetPartitions createPartitions() {
+        return new FleetPartitions(population, shard.count());
+    }
 }

@@ -17,11 +17,11 @@ import io.gridshed.simulator.fleet.settings.Transport;
 import io.gridshed.simulator.fleet.step.DeviceSelections;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.BlockFileWriter;
 import io.gridshed.simulator.history.DeviceLogKind;
-import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.FleetUsageRecord;
 import io.gridshed.simulator.history.HistoryFile;
-import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.PartitionWriter;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
@@ -30,7 +30,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,13 +38,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** One shard of a fleet, divided by home among event loops that share nothing. */
 public final class SimulatedFleet implements Fleet {
     private static final int MIN_DEVICES_PER_THREAD = 25_000;
-    private static final int MAX_BLOCK_DEVICE_COUNT = 256;
 
     private final FleetOptions options;
     private final List<DeviceGroup> groups;
@@ -71,7 +70,7 @@ public final class SimulatedFleet implements Fleet {
         selections = new DeviceSelections(options.population(), shardDevices, this::findCurtailedDevices);
     }
 
-    /** Builds the devices, which then boot and connect in the background. Shard 0 also writes {@code devices.csv}. */
+    /** Builds the devices, which then boot and connect in the background.  */
     public static Fleet startFleet(FleetOptions options) throws IOException {
         Population population = options.population();
         var shardDevices = new BitSet();
@@ -81,8 +80,7 @@ public final class SimulatedFleet implements Fleet {
         var runningDevices = (BitSet) shardDevices.clone();
         shardDevices.stream().filter(population::isPermanentlyOffline).forEach(runningDevices::clear);
         var credentials = FleetCredentials.readFile(options.credentialsFile(), population, runningDevices::get);
-        List<int[]> partitions =
-                partitionDevices(options, runningDevices.stream().toArray());
+        List<int[]> deviceLists = assignLoops(options, runningDevices.stream().toArray());
         MqttConnector mqttConnector = createMqttConnector(options, runningDevices);
 
         long intervalMillis = population.getDefinition().telemetry().intervalSeconds() * 1000L;
@@ -91,16 +89,16 @@ public final class SimulatedFleet implements Fleet {
         appliances.deferTimeline();
         var clouds = new VendorClouds(population.getDefinition());
         var blueprint = new FleetBlueprint(options, credentials, appliances, originMillis, clouds, mqttConnector);
-        List<DeviceGroup> groups = IntStream.range(0, partitions.size())
+        List<DeviceGroup> groups = IntStream.range(0, deviceLists.size())
                 .parallel()
-                .mapToObj(number -> createGroup(blueprint, number, partitions.size(), partitions.get(number)))
+                .mapToObj(number -> createGroup(blueprint, number, deviceLists.size(), deviceLists.get(number)))
                 .toList();
         for (int number = 0; number < groups.size(); number++) {
             groups.get(number).getLoop().startThread("fleet-" + number);
         }
         var fleet = new SimulatedFleet(options, shardDevices, groups, appliances, clouds, mqttConnector);
         try {
-            writeInitialHistory(options, shardDevices, partitions.size());
+            recordOfflineDevices(options, shardDevices, deviceLists.size());
             clouds.startServers(options.connectors());
         } catch (IOException e) {
             fleet.close();
@@ -276,52 +274,37 @@ public final class SimulatedFleet implements Fleet {
                 deviceCount);
     }
 
-    /**
-     * Assigns blocks of whole homes to the loops in turn. Nodes push in the order of enrollment, so one range per loop
-     * would put a whole burst on one loop after another.
-     */
-    private static List<int[]> partitionDevices(FleetOptions options, int[] devices) {
+    /** Returns the devices of each event loop. */
+    private static List<int[]> assignLoops(FleetOptions options, int[] devices) {
         int threadCount = options.threadCount() > 0
                 ? options.threadCount()
                 : Math.clamp(
                         devices.length / MIN_DEVICES_PER_THREAD,
                         1,
                         Runtime.getRuntime().availableProcessors());
-        Population population = options.population();
-        int blockSize = Math.min(MAX_BLOCK_DEVICE_COUNT, Math.ceilDiv(devices.length, threadCount));
-        List<IntArrayList> partitions = new ArrayList<>();
-        int start = 0;
-        for (int block = 0; start < devices.length; block++) {
-            int end = Math.min(devices.length, start + blockSize);
-            while (end < devices.length && population.getHome(devices[end]) == population.getHome(devices[end - 1])) {
-                end++;
-            }
-            if (block < threadCount) {
-                partitions.add(new IntArrayList());
-            }
-            IntArrayList partition = partitions.get(block % threadCount);
-            partition.addElements(partition.size(), devices, start, end - start);
-            start = end;
+        FleetPartitions partitions = options.createPartitions();
+        List<IntArrayList> lists =
+                Stream.generate(IntArrayList::new).limit(threadCount).toList();
+        for (int device : devices) {
+            lists.get(partitions.getLoopIndex(device, threadCount)).add(device);
         }
-        return partitions.stream().map(IntArrayList::toIntArray).toList();
+        return lists.stream()
+                .filter(list -> !list.isEmpty())
+                .map(IntArrayList::toIntArray)
+                .toList();
     }
 
-    private static void writeInitialHistory(FleetOptions options, BitSet shardDevices, int logNumber)
+    private static void recordOfflineDevices(FleetOptions options, BitSet shardDevices, int fileNumber)
             throws IOException {
         Population population = options.population();
-        if (options.shard().getProcessNumber() == 0) {
-            try (var table = options.history().createDeviceTable()) {
-                IntStream.range(0, population.getDeviceCount())
-                        .mapToObj(population::toHistoryRow)
-                        .forEach(table::addRow);
-            }
-        }
+        FleetPartitions partitions = options.createPartitions();
         long nowMicros = ReferenceClock.getMicros();
-        try (var log = options.history().createTable(HistoryTables.DEVICE_LOG, logNumber)) {
-            shardDevices.stream()
-                    .filter(population::isPermanentlyOffline)
-                    .mapToObj(Population::formatDeviceId)
-                    .forEach(id -> log.addRow(new DeviceLogRow(nowMicros, id, DeviceLogKind.LINK_DOWN, null, 0)));
+        try (BlockFileWriter file = options.history().createDeviceRows(fileNumber)) {
+            shardDevices.stream().filter(population::isPermanentlyOffline).forEach(device -> {
+                PartitionWriter rows = file.getPartition(partitions.getPartition(device));
+                rows.addDevice(population.toHistoryRow(device));
+                rows.addLogRow(nowMicros, device, DeviceLogKind.LINK_DOWN, null, 0, 0);
+            });
         }
     }
 

@@ -19,11 +19,17 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
 
     DeviceLogTable() {
         super(
+                BinaryTable.DEVICE_LOG,
                 "device-log",
                 ".csv.gz",
                 "time_us,device_id,kind,epoch,index,event_id,action,expires_at_us,content_hash,request_sent_us",
                 "lag_us",
                 "release_hash");
+    }
+
+    @Override
+    DeviceLogRow decodeRow(BlockDecoder decoder) {
+        return decoder.readLogRow();
     }
 
     @Override

@@ -10,6 +10,11 @@ public record HistoryFile<T>(String baseName, Class<T> recordType, boolean isCom
     public static final HistoryFile<OperatorRecord> OPERATOR =
             new HistoryFile<>("operator", OperatorRecord.class, false);
     public static final HistoryFile<RoundRecord> ROUNDS = new HistoryFile<>("rounds", RoundRecord.class, true);
+
+    /** The rounds of a binary history, without their devices. */
+    public static final HistoryFile<RoundRecord> ROUND_SUMMARIES =
+            new HistoryFile<>("round-summaries", RoundRecord.class, true);
+
     public static final HistoryFile<EventStatusRecord> EVENT_STATUS =
             new HistoryFile<>("event-status", EventStatusRecord.class, false);
     public static final HistoryFile<StatusLatencyRecord> STATUS_LATENCY =

@@ -3,6 +3,7 @@ package io.gridshed.simulator.history;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.google.common.base.Suppliers;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.files.format.Mappers;
@@ -15,15 +16,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Streams the files of a history directory, with the parts of all shards. An absent file has no records. A malformed
+ * Streams the files of a history directory, with the parts of all shards, in the binary form if it has that. An absent file has no records. A malformed
  * one is an {@link InvalidInputException} that names the file and line. Thread-safe.
  */
 public final class HistoryReader implements HistorySource {
     private final Path directory;
+    private final Supplier<Optional<BinaryHistory>> binaryHistory = Suppliers.memoize(this::indexBlocks);
 
     public HistoryReader(Path directory) {
         if (!Files.isDirectory(directory)) {
@@ -32,7 +36,7 @@ public final class HistoryReader implements HistorySource {
         this.directory = directory;
     }
 
-    /** Reads the run's parameters, and checks the format version and that no shard is missing. */
+    /** Reads the run's parameters, and checks the format version. */
     @Override
     public RunRecord readRun() {
         List<RunRecord> runs = readRecords(HistoryFile.RUN);
@@ -44,8 +48,62 @@ public final class HistoryReader implements HistorySource {
             throw new InvalidInputException("%s: format_version=%d is not supported; expected %d"
                     .formatted(directory, run.formatVersion(), RunRecord.FORMAT_VERSION));
         }
-        checkShards(run.shardCount());
         return run;
+    }
+
+    @Override
+    public List<RoundRecord> readRoundSummaries() {
+        return listFiles(HistoryFile.ROUND_SUMMARIES.baseName(), HistoryFile.ROUND_SUMMARIES.getExtension())
+                        .isEmpty()
+                ? HistorySource.super.readRoundSummaries()
+                : readJsonLines(HistoryFile.ROUND_SUMMARIES);
+    }
+
+    /** Checks that no shard's files are missing. A text history is one partition. */
+    @Override
+    public List<HistorySource> listPartitions() {
+        checkCompleteness();
+        return listPresentPartitions();
+    }
+
+    /** Returns the partitions whose files are in the directory, which may be those of one shard. */
+    public List<HistorySource> listPresentPartitions() {
+        BinaryHistory history = findBinaryHistory();
+        return history == null
+                ? List.of(this)
+                : List.copyOf(history.splitBlocks(BlockFile.Block::partition).values());
+    }
+
+    void checkCompleteness() {
+        checkShards(readRun().shardCount());
+        BinaryHistory history = findBinaryHistory();
+        if (history != null
+                && history.countRows(BinaryTable.ROUND_DEVICES)
+                        < history.roundSummaries().stream()
+                                .mapToLong(RoundRecord::addedCount)
+                                .sum()) {
+            throw new InvalidInputException(
+                    directory + ": a file " + BlockFile.SERVER_BASE_NAME + "-*" + BlockFile.EXTENSION + " is missing");
+        }
+    }
+
+    @Nullable
+    BinaryHistory findBinaryHistory() {
+        return binaryHistory.get().orElse(null);
+    }
+
+    private Optional<BinaryHistory> indexBlocks() {
+        List<Path> files = new ArrayList<>(listFiles(BlockFile.DEVICE_BASE_NAME, BlockFile.EXTENSION));
+        if (files.isEmpty()) {
+            return Optional.empty();
+        }
+        files.addAll(listFiles(BlockFile.SERVER_BASE_NAME, BlockFile.EXTENSION));
+        return Optional.of(new BinaryHistory(
+                this,
+                readJsonLines(HistoryFile.ROUND_SUMMARIES),
+                files.stream()
+                        .flatMap(file -> BlockFile.listBlocks(file).stream())
+                        .toList()));
     }
 
     /** A shard ends with a simulator record. It has a device log per event loop, and one for its offline devices. */
@@ -53,7 +111,10 @@ public final class HistoryReader implements HistorySource {
         List<SimulatorRecord> shards = readRecords(HistoryFile.SIMULATOR);
         int expectedLogCount =
                 shards.stream().mapToInt(shard -> shard.threadCount() + 1).sum();
-        int logCount = listFiles(HistoryTables.DEVICE_LOG).size();
+        int logCount = (findBinaryHistory() == null
+                        ? listFiles(HistoryTables.DEVICE_LOG)
+                        : listFiles(BlockFile.DEVICE_BASE_NAME, BlockFile.EXTENSION))
+                .size();
         if (shardCount > 0 && (shards.size() != shardCount || logCount != expectedLogCount)) {
             throw new InvalidInputException(
                     "%s: the run has shard_count=%d, but the directory has the output of %d finished shards and %d of their %d device logs. Copy every shard's files into it."
@@ -63,6 +124,21 @@ public final class HistoryReader implements HistorySource {
 
     @Override
     public <T> void forEachRecord(HistoryFile<T> file, Consumer<T> consumer) {
+        BinaryHistory history = file.isCompressed() ? findBinaryHistory() : null;
+        if (history == null) {
+            forEachJsonLine(file, consumer);
+        } else {
+            history.forEachRecord(file, consumer);
+        }
+    }
+
+    private <T> List<T> readJsonLines(HistoryFile<T> file) {
+        List<T> records = new ArrayList<>();
+        forEachJsonLine(file, records::add);
+        return records;
+    }
+
+    <T> void forEachJsonLine(HistoryFile<T> file, Consumer<T> consumer) {
         ObjectReader reader =
                 Mappers.JSON.readerFor(file.recordType()).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
         for (Path path : listFiles(file.baseName(), file.getExtension())) {
@@ -84,18 +160,21 @@ public final class HistoryReader implements HistorySource {
         }
     }
 
-    /** Lists the files of {@code table} in name order. They hold disjoint devices, so they can be read in parallel. */
-    public List<Path> listFiles(HistoryTable<?> table) {
+    private List<Path> listFiles(HistoryTable<?> table) {
         return listFiles(table.getBaseName(), table.getExtension());
     }
 
-    /** Reads all files of {@code table} on the calling thread. */
     @Override
     public <T> void forEachRow(HistoryTable<T> table, Consumer<T> consumer) {
-        listFiles(table).forEach(file -> forEachRow(table, file, consumer));
+        BinaryHistory history = findBinaryHistory();
+        if (history == null) {
+            listFiles(table).forEach(file -> forEachCsvRow(table, file, consumer));
+        } else {
+            history.forEachRow(table, consumer);
+        }
     }
 
-    public <T> void forEachRow(HistoryTable<T> table, Path file, Consumer<T> consumer) {
+    private <T> void forEachCsvRow(HistoryTable<T> table, Path file, Consumer<T> consumer) {
         try (CsvReader reader =
                 CsvReader.openReader(HistoryStreams.openFile(file), file.toString(), table.getRequiredColumns())) {
             Supplier<T> parser = table.createParser(table.bindColumns(reader));
@@ -107,7 +186,7 @@ public final class HistoryReader implements HistorySource {
         }
     }
 
-    private List<Path> listFiles(String baseName, String extension) {
+    List<Path> listFiles(String baseName, String extension) {
         List<Path> files = new ArrayList<>();
         try (DirectoryStream<Path> matches = Files.newDirectoryStream(directory, baseName + "{,-*}" + extension)) {
             matches.forEach(files::add);
@@ -118,7 +197,7 @@ public final class HistoryReader implements HistorySource {
         return files;
     }
 
-    private static InvalidInputException createReadError(Path path, IOException cause) {
+    static InvalidInputException createReadError(Path path, Exception cause) {
         return new InvalidInputException(path + ": cannot be read to its end: " + cause);
     }
 }

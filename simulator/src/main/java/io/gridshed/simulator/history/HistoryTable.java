@@ -8,19 +8,29 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A kind of CSV file in the history directory, and the type of its rows. */
+/** A table of the history: the type of its rows, its CSV form, and where its binary form is. */
 public abstract class HistoryTable<T> {
+    private final BinaryTable binaryTable;
     private final String baseName;
     private final String extension;
     private final List<String> requiredColumns;
     private final List<String> columns;
 
-    HistoryTable(String baseName, String extension, String header, String... optionalColumns) {
+    HistoryTable(BinaryTable binaryTable, String baseName, String extension, String header, String... optionalColumns) {
+        this.binaryTable = binaryTable;
         this.baseName = baseName;
         this.extension = extension;
         requiredColumns = List.of(header.split(",", -1));
         columns = Stream.concat(requiredColumns.stream(), Stream.of(optionalColumns))
                 .toList();
+    }
+
+    final BinaryTable getBinaryTable() {
+        return binaryTable;
+    }
+
+    final String formatFileName(String suffix) {
+        return baseName + suffix + extension;
     }
 
     final String getBaseName() {
@@ -42,6 +52,8 @@ public abstract class HistoryTable<T> {
     final List<Column> bindColumns(CsvReader reader) {
         return columns.stream().map(reader::getColumn).toList();
     }
+
+    abstract T decodeRow(BlockDecoder decoder);
 
     /** Writes the cells of {@code row}, without ending the row. */
     abstract void writeCells(T row, CsvWriter writer) throws IOException;

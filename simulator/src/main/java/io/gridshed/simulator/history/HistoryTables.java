@@ -7,16 +7,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 
-/** The CSV files of the history directory. One device's rows of a table are in one file. */
+/** The tables of the history. One device's rows of a table are in one file. */
 public final class HistoryTables {
     public static final HistoryTable<DeviceRow> DEVICES = new DeviceTable();
     /** One device's rows are in time order. */
     public static final HistoryTable<DeviceLogRow> DEVICE_LOG = new DeviceLogTable();
 
     public static final HistoryTable<AcknowledgedReadingsRow> ACKNOWLEDGED_READINGS = new AcknowledgedReadingsTable();
-    public static final HistoryTable<ReconnectRow> RECONNECTS = new ReconnectTable("reconnects");
+    public static final HistoryTable<ReconnectRow> RECONNECTS =
+            new ReconnectTable(BinaryTable.RECONNECTS, "reconnects");
     /** The ends of random outages, with a {@code step_us} of 0. */
-    public static final HistoryTable<ReconnectRow> OUTAGE_RETURNS = new ReconnectTable("outage-returns");
+    public static final HistoryTable<ReconnectRow> OUTAGE_RETURNS =
+            new ReconnectTable(BinaryTable.OUTAGE_RETURNS, "outage-returns");
 
     private HistoryTables() {}
 
@@ -36,6 +38,7 @@ public final class HistoryTables {
     private static final class DeviceTable extends HistoryTable<DeviceRow> {
         DeviceTable() {
             super(
+                    BinaryTable.DEVICES,
                     "devices",
                     ".csv",
                     "device_id,region,feeder,device_type,is_exempt,is_opted_out",
@@ -43,6 +46,11 @@ public final class HistoryTables {
                     "substation",
                     "transport",
                     "vendor_cloud");
+        }
+
+        @Override
+        DeviceRow decodeRow(BlockDecoder decoder) {
+            return decoder.readDevice();
         }
 
         @Override
@@ -86,9 +94,15 @@ public final class HistoryTables {
     private static final class AcknowledgedReadingsTable extends HistoryTable<AcknowledgedReadingsRow> {
         AcknowledgedReadingsTable() {
             super(
+                    BinaryTable.ACKNOWLEDGED_READINGS,
                     "acknowledged-readings",
                     ".csv.gz",
                     "time_us,device_id,first_interval_start_epoch_s,interval_s,reading_count,energy_wh");
+        }
+
+        @Override
+        AcknowledgedReadingsRow decodeRow(BlockDecoder decoder) {
+            return decoder.readAcknowledgedReadings();
         }
 
         @Override
@@ -114,12 +128,18 @@ public final class HistoryTables {
     }
 
     private static final class ReconnectTable extends HistoryTable<ReconnectRow> {
-        ReconnectTable(String baseName) {
+        ReconnectTable(BinaryTable binaryTable, String baseName) {
             super(
+                    binaryTable,
                     baseName,
                     ".csv.gz",
                     "device_id,step_us,link_up_us,current_state_us,backlog_reading_count,drained_us",
                     "first_contact_us");
+        }
+
+        @Override
+        ReconnectRow decodeRow(BlockDecoder decoder) {
+            return decoder.readReconnect();
         }
 
         @Override

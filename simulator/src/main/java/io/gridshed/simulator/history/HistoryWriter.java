@@ -61,12 +61,22 @@ public final class HistoryWriter implements Closeable {
         }
     }
 
-    /** Creates {@code devices.csv}, which exactly one part writes. The caller closes it. */
+    /** Creates this part's file {@code fileNumber} of the fleet's rows. The caller closes it. */
+    public BlockFileWriter createDeviceRows(int fileNumber) throws IOException {
+        return createBlockFile(BlockFile.DEVICE_BASE_NAME + partSuffix + "-" + fileNumber + BlockFile.EXTENSION);
+    }
+
+    /** Creates the file of the rounds' devices and results' rows that this part reads for {@code ownerShard}. The caller closes it. */
+    public BlockFileWriter createServerRows(int ownerShard) throws IOException {
+        return createBlockFile(BlockFile.SERVER_BASE_NAME + partSuffix + "-for" + ownerShard + BlockFile.EXTENSION);
+    }
+
+    /** Creates {@code devices.csv} of a text history, which exactly one part writes. The caller closes it. */
     public TableWriter<DeviceRow> createDeviceTable() throws IOException {
         return createTableWriter(HistoryTables.DEVICES, "");
     }
 
-    /** Creates this part's file {@code fileNumber} of {@code table}. The caller closes it. */
+    /** Creates this part's CSV file {@code fileNumber} of {@code table}. The caller closes it. */
     public <T> TableWriter<T> createTable(HistoryTable<T> table, int fileNumber) throws IOException {
         return createTableWriter(table, partSuffix + "-" + fileNumber);
     }
@@ -79,8 +89,13 @@ public final class HistoryWriter implements Closeable {
         }
     }
 
-    private <T> TableWriter<T> createTableWriter(HistoryTable<T> table, String suffix) throws IOException {
-        Path file = directory.resolve(table.getBaseName() + suffix + table.getExtension());
+    private BlockFileWriter createBlockFile(String name) throws IOException {
+        Path file = directory.resolve(name);
+        return new BlockFileWriter(file, createFile(file));
+    }
+
+    <T> TableWriter<T> createTableWriter(HistoryTable<T> table, String suffix) throws IOException {
+        Path file = directory.resolve(table.formatFileName(suffix));
         return new TableWriter<>(file, table, createFile(file));
     }
 

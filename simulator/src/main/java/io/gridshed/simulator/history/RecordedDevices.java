@@ -7,13 +7,13 @@ import io.gridshed.registry.device.DeviceIdTable;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gives the devices of {@code devices.csv} dense indexes, in file order. Thread-safe. */
+/** Gives the devices of a history, or of one partition, dense indexes. Thread-safe. */
 public final class RecordedDevices {
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final List<String> linkClasses = new ArrayList<>();
     private final List<String> transports = new ArrayList<>();
 
-    public RecordedDevices(HistoryReader history) {
+    public RecordedDevices(HistorySource history) {
         Interner<String> interner = Interners.newStrongInterner();
         history.forEachRow(HistoryTables.DEVICES, row -> {
             int expectedIndex = deviceIds.getCount();

@@ -2,18 +2,20 @@ package io.gridshed.simulator.report;
 
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.LoggedCommand;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import org.roaringbitmap.RoaringBitmap;
+import java.util.stream.IntStream;
 
-/** What each device did for one event. Threads may record different devices concurrently. */
+/** What each device did for one event. */
 final class EventDevices {
     private final String eventId;
     private final boolean[] wasCommanded;
     private final boolean[] holdsCurtailment;
     private final short[] startCounts;
-    private final Map<Integer, Long> droppedMicrosByDevice = new ConcurrentHashMap<>();
+    private final BitSet hasResultRow = new BitSet();
+    private final Map<Integer, Long> droppedMicrosByDevice = new HashMap<>();
 
     EventDevices(String eventId, int deviceCount) {
         this.eventId = eventId;
@@ -57,17 +59,23 @@ final class EventDevices {
         return holdsCurtailment[device];
     }
 
-    RoaringBitmap getCommandedDevices() {
-        var commanded = new RoaringBitmap();
-        for (int device = 0; device < wasCommanded.length; device++) {
-            if (wasCommanded[device]) {
-                commanded.add(device);
-            }
-        }
-        return commanded;
+    void recordResultRow(int device) {
+        hasResultRow.set(device);
     }
 
-    Map<Integer, Integer> countDevicesByStartCount() {
+    EventCounts countDevices() {
+        int[] commanded = IntStream.range(0, wasCommanded.length)
+                .filter(device -> wasCommanded[device])
+                .toArray();
+        return new EventCounts(
+                commanded.length,
+                (int) IntStream.of(commanded)
+                        .filter(device -> !hasResultRow.get(device))
+                        .count(),
+                countDevicesByStartCount());
+    }
+
+    private Map<Integer, Integer> countDevicesByStartCount() {
         Map<Integer, Integer> counts = new TreeMap<>();
         for (int startCount : startCounts) {
             if (startCount > 0) {

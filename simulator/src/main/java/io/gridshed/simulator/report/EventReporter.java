@@ -7,7 +7,6 @@ import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.PremisesResultRecord;
-import io.gridshed.simulator.history.RecordedDevices;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.RunRecord;
@@ -24,7 +23,6 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Compares each event's truth with its target, its live reports and its verified result. */
 final class EventReporter {
@@ -37,16 +35,13 @@ final class EventReporter {
     private final List<TruthRecord> truth;
     private final List<EventStatusRecord> statuses;
     private final List<ResultRecord> results;
-    private final Map<String, RoaringBitmap> resultDevicesByEvent = new HashMap<>();
+
     private final List<PremisesResultRecord> premisesResults;
     private final long runEndMicros;
     private final Map<String, EventSchedule> schedules;
 
-    EventReporter(
-            HistoryReader history,
-            RunRecord run,
-            RecordedDevices devices,
-            Map<String, List<RequestAttempts>> requestsByEventId) {
+    EventReporter(HistoryReader history, RunRecord run, Map<String, List<RequestAttempts>> requestsByEventId) {
+
         this.run = run;
         runEndMicros = run.startMicros() + (long) (run.durationSeconds() * MICROS_PER_SECOND);
         schedules = new TreeMap<>(Maps.transformValues(
@@ -59,17 +54,10 @@ final class EventReporter {
         statuses = history.readRecords(HistoryFile.EVENT_STATUS);
         results = history.readRecords(HistoryFile.RESULTS);
         premisesResults = history.readRecords(HistoryFile.PREMISES_RESULTS);
-        history.forEachRecord(HistoryFile.RESULT_ROWS, row -> {
-            if (!row.isControl()) {
-                resultDevicesByEvent
-                        .computeIfAbsent(row.eventId(), _ -> new RoaringBitmap())
-                        .add(devices.getIndex(row.deviceId()));
-            }
-        });
     }
 
     /** @param requests the event's requests that were not refused, in time order */
-    Report.Event buildEvent(List<RequestAttempts> requests, EventDevices devices) {
+    Report.Event buildEvent(List<RequestAttempts> requests, EventCounts devices) {
         String eventId = requests.getFirst().getEventId();
         EventSchedule schedule = Objects.requireNonNull(schedules.get(eventId));
         List<ResultRecord> eventResults = results.stream()
@@ -100,8 +88,7 @@ final class EventReporter {
                                                     intervalMicros))));
         }
         long lastTruthSeconds = runEndMicros / MICROS_PER_SECOND;
-        RoaringBitmap commanded = devices.getCommandedDevices();
-        RoaringBitmap withRow = resultDevicesByEvent.getOrDefault(eventId, new RoaringBitmap());
+
         List<PremisesResultRecord> premises = premisesResults.stream()
                 .filter(result -> result.eventId().equals(eventId))
                 .toList();
@@ -132,9 +119,9 @@ final class EventReporter {
                                         .sum()
                                 / 1000.0,
                 findResultsLatencySeconds(eventResults),
-                commanded.getCardinality(),
-                eventResults.isEmpty() ? null : RoaringBitmap.andNotCardinality(commanded, withRow),
-                devices.countDevicesByStartCount(),
+                devices.commandedCount(),
+                eventResults.isEmpty() ? null : devices.commandedWithoutResultRowCount(),
+                devices.deviceCountByStartCount(),
                 shed.findLargestFallMegawatts(
                         schedule.endMicros() / MICROS_PER_SECOND,
                         runEndMicros / MICROS_PER_SECOND,

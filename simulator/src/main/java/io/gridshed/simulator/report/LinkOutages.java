@@ -3,7 +3,7 @@ package io.gridshed.simulator.report;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** When each device's link was down. Threads may record different devices concurrently. */
+/** When each device's link was down.  */
 final class LinkOutages {
     /** For each device, alternating down and up times; an odd length means that the link is still down. */
     private final long[] @Nullable [] transitions;

@@ -1,7 +1,6 @@
 package io.gridshed.simulator.report;
 
 import io.gridshed.simulator.history.ReconnectRow;
-import io.gridshed.simulator.history.RecordedDevices;
 
 /** Measures how fast devices recovered from random outages, which may end at any time up to the end of the run. */
 final class OutageReporter {
@@ -10,26 +9,25 @@ final class OutageReporter {
 
     private static final long DURABLE_LIMIT_MICROS = 120_000_000;
 
-    private final RecordedDevices devices;
-    private final long runEndMicros;
-    private final RecoveryTimes reachableTimes;
-    private final RecoveryTimes connectTimes;
-    private final RecoveryTimes durableTimes;
+    private final RecoveryTimes reachableTimes = new RecoveryTimes();
+    private final RecoveryTimes connectTimes = new RecoveryTimes();
+    private final RecoveryTimes durableTimes = new RecoveryTimes();
     private int cutShortCount;
 
-    OutageReporter(RecordedDevices devices, LinkOutages outages, long runEndMicros) {
-        this.devices = devices;
-        this.runEndMicros = runEndMicros;
-        reachableTimes = new RecoveryTimes(outages, runEndMicros);
-        connectTimes = new RecoveryTimes(outages, runEndMicros);
-        durableTimes = new RecoveryTimes(outages, runEndMicros);
+    /** @param linkDownMicros when the link next went down, or {@link Long#MAX_VALUE} */
+    void recordRow(ReconnectRow row, long linkDownMicros, long runEndMicros) {
+        var period = new LinkPeriod(row.linkUpMicros(), linkDownMicros, runEndMicros);
+        boolean isMeasured = period.tryAddDevice(reachableTimes, row.firstContactMicros(), CONNECT_LIMIT_MICROS);
+        isMeasured &= period.tryAddDevice(connectTimes, row.currentStateMicros(), CONNECT_LIMIT_MICROS);
+        isMeasured &= period.tryAddDevice(durableTimes, row.drainedMicros(), DURABLE_LIMIT_MICROS);
+        cutShortCount += isMeasured ? 0 : 1;
     }
 
-    void recordRow(ReconnectRow row) {
-        boolean isMeasured = tryAddDevice(reachableTimes, row, row.firstContactMicros(), CONNECT_LIMIT_MICROS);
-        isMeasured &= tryAddDevice(connectTimes, row, row.currentStateMicros(), CONNECT_LIMIT_MICROS);
-        isMeasured &= tryAddDevice(durableTimes, row, row.drainedMicros(), DURABLE_LIMIT_MICROS);
-        cutShortCount += isMeasured ? 0 : 1;
+    void addReturns(OutageReporter other) {
+        reachableTimes.addTimes(other.reachableTimes);
+        connectTimes.addTimes(other.connectTimes);
+        durableTimes.addTimes(other.durableTimes);
+        cutShortCount += other.cutShortCount;
     }
 
     Report.OutageReturns buildReturns() {
@@ -40,11 +38,13 @@ final class OutageReporter {
                 cutShortCount);
     }
 
-    private boolean tryAddDevice(RecoveryTimes times, ReconnectRow row, long finishedMicros, long limitMicros) {
-        if (finishedMicros == 0 && runEndMicros - row.linkUpMicros() < limitMicros) {
-            return false;
+    private record LinkPeriod(long upMicros, long downMicros, long runEndMicros) {
+        boolean tryAddDevice(RecoveryTimes times, long finishedMicros, long limitMicros) {
+            if (finishedMicros == 0 && runEndMicros - upMicros < limitMicros) {
+                return false;
+            }
+            times.addDevice(upMicros, downMicros, finishedMicros, runEndMicros);
+            return true;
         }
-        times.addDevice(devices.getIndex(row.deviceId()), row.linkUpMicros(), finishedMicros);
-        return true;
     }
 }

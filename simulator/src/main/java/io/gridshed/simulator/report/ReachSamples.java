@@ -19,6 +19,13 @@ final class ReachSamples {
         }
     }
 
+    ReachSamples addSamples(ReachSamples other) {
+        onlineLatencies.addSamples(other.onlineLatencies);
+        selectedCount += other.selectedCount;
+        confirmedCount += other.confirmedCount;
+        return this;
+    }
+
     int getConfirmedCount() {
         return confirmedCount;
     }

@@ -2,22 +2,26 @@ package io.gridshed.simulator.report;
 
 /** Collects one {@link Report.Recovery}. Every device counts as finished, unfinished or interrupted. */
 final class RecoveryTimes {
-    private final LinkOutages outages;
-    private final long runEndMicros;
+
     private final Samples latencies = new Samples();
     private double slowestFinishedSeconds;
     private double longestUnfinishedSeconds;
     private int unfinishedCount;
     private int interruptedCount;
 
-    RecoveryTimes(LinkOutages outages, long runEndMicros) {
-        this.outages = outages;
-        this.runEndMicros = runEndMicros;
+    void addTimes(RecoveryTimes other) {
+        latencies.addSamples(other.latencies);
+        slowestFinishedSeconds = Math.max(slowestFinishedSeconds, other.slowestFinishedSeconds);
+        longestUnfinishedSeconds = Math.max(longestUnfinishedSeconds, other.longestUnfinishedSeconds);
+        unfinishedCount += other.unfinishedCount;
+        interruptedCount += other.interruptedCount;
     }
 
-    /** @param finishedMicros 0 if the device never finished */
-    void addDevice(int device, long linkUpMicros, long finishedMicros) {
-        long linkDownMicros = outages.findNextDownMicros(device, linkUpMicros);
+    /**
+     * @param linkDownMicros when the link next went down, or {@link Long#MAX_VALUE}
+     * @param finishedMicros 0 if the device never finished
+     */
+    void addDevice(long linkUpMicros, long linkDownMicros, long finishedMicros, long runEndMicros) {
         if (finishedMicros != 0 && finishedMicros <= linkDownMicros) {
             double seconds = (finishedMicros - linkUpMicros) / 1e6;
             latencies.addValue(seconds);

@@ -22,7 +22,6 @@ import io.gridshed.simulator.history.PremisesResultRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -107,14 +106,15 @@ final class ResultRecorder {
     }
 
     /** Records the rows of each event's last requested version. This is left until the timeline has ended. */
-    void recordRows() throws IOException {
-        for (ResultVersion version : lastRequestedByEventId.values()) {
-            for (PublishedManifest<RegionalManifest> regional : version.regions()) {
-                client.streamRows(regional.manifest(), /* isTreatedOnly= */ false)
-                        .forEach(rows -> rows.forEach(row ->
-                                history.appendRecord(HistoryFile.RESULT_ROWS, describeRow(regional.manifest(), row))));
-            }
-        }
+    void recordRows(ServerRowWriter output) {
+        lastRequestedByEventId.values().stream()
+                .flatMap(version -> version.listRegionalManifests().stream())
+                .toList()
+                .parallelStream()
+                .forEach(manifest -> client.streamRows(manifest, /* isTreatedOnly= */ false)
+                        .forEach(rows -> output.addResultRows(rows.stream()
+                                .map(row -> describeRow(manifest, row))
+                                .toList())));
     }
 
     /** Settles each requested event on its premises meters. Call it last, because the checker compares rows with devices' readings. */

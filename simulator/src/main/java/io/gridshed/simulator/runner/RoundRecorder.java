@@ -4,8 +4,6 @@ import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
-import io.gridshed.simulator.history.HistoryFile;
-import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.RoundRecord;
 import java.io.IOException;
@@ -17,7 +15,7 @@ final class RoundRecorder {
     private RoundRecorder() {}
 
     /** @throws IOException if a region does not answer, because a history without its rounds cannot be checked */
-    static void recordRounds(OperatorClient center, List<String> eventIds, HistoryWriter history) throws IOException {
+    static void recordRounds(OperatorClient center, List<String> eventIds, ServerRowWriter output) throws IOException {
         for (String eventId : eventIds) {
             EventStatus status = center.getEventStatus(eventId);
             if (!status.unreachableRegions().isEmpty()) {
@@ -26,7 +24,7 @@ final class RoundRecorder {
             }
             for (RegionEventStatus region : status.regions()) {
                 for (RoundStatus round : region.rounds()) {
-                    history.appendRecord(HistoryFile.ROUNDS, readRound(center, eventId, region.region(), round));
+                    output.addRound(readRound(center, eventId, region.region(), round));
                 }
             }
         }

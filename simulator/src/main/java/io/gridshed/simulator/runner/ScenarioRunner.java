@@ -105,7 +105,9 @@ public final class ScenarioRunner {
                 run.runTimeline();
                 if (isOperator) {
                     deployment.recoverCluster().forEach(log::addViolation);
-                    run.recordServerState();
+                    try (var serverRows = new ServerRowWriter(history, population, shard.count())) {
+                        run.recordServerState(serverRows);
+                    }
                     Files.write(outputDirectory.resolve(RunResult.VIOLATIONS_FILE), log.getViolations());
                 }
             }

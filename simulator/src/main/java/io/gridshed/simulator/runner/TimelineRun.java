@@ -120,12 +120,12 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     }
 
     /** Records the rounds and results of every event. Every site must be reachable. */
-    void recordServerState() throws IOException {
+    void recordServerState(ServerRowWriter serverRows) throws IOException {
         List<String> eventIds = sender.findExistingEventIds(center);
-        RoundRecorder.recordRounds(center, eventIds, history);
+        RoundRecorder.recordRounds(center, eventIds, serverRows);
         results.readVersions(eventIds);
         results.readRegionalVersions();
-        results.recordRows();
+        results.recordRows(serverRows);
         if (premises.findSettings() != null) {
             results.recordPremisesResults();
         }

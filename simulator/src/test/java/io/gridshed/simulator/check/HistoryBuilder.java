@@ -22,6 +22,7 @@ import io.gridshed.simulator.history.RoundRecord;
 import io.gridshed.simulator.history.RunRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import io.gridshed.simulator.history.ServerFaultRecord.Server;
+import io.gridshed.simulator.history.SplitHistory;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -399,8 +400,14 @@ final class HistoryBuilder {
         return this;
     }
 
+    /** Also asserts that no count depends on the partitions. */
     CheckReport checkHistory() {
-        return HistoryChecker.checkHistory(history);
+        CheckReport report = HistoryChecker.checkHistory(history);
+        assertThat(HistoryChecker.checkHistory(new SplitHistory(history)))
+                .usingRecursiveComparison()
+                .ignoringFields("promises.samples")
+                .isEqualTo(report);
+        return report;
     }
 
     /** Asserts that exactly these promises are violated, and that a sample of the first has {@code expectedText}. */

@@ -19,6 +19,7 @@ import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.FleetUsageRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.LoggedCommand;
@@ -29,11 +30,13 @@ import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
 import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.SplitHistory;
 import io.gridshed.simulator.history.TableWriter;
 import io.gridshed.simulator.history.TruthRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -392,10 +395,23 @@ class ReportBuilderTest {
         assertThat(report.nodes()).hasSize(2).containsEntry("north-1", new Cost.Node(0.5, 9L, 5L));
     }
 
+    /** Also asserts that the report does not depend on the partitions, whose measures may pass through files. */
     private Report buildReport() throws IOException {
         log.close();
         history.close();
-        return ReportBuilder.buildReport(new HistoryReader(directory), 0);
+        var reader = new HistoryReader(directory);
+        var builder = new ReportBuilder(reader);
+        List<DeviceMeasures> parts = new ArrayList<>();
+        for (HistorySource partition : new SplitHistory(reader).listPartitions()) {
+            parts.add(DeviceMeasures.MAPPER.readValue(
+                    DeviceMeasures.MAPPER.writeValueAsString(builder.measurePartition(partition)),
+                    DeviceMeasures.class));
+        }
+        Report report = builder.assembleReport(builder.measurePartition(reader), 0);
+        assertThat(builder.assembleReport(
+                        parts.stream().reduce(DeviceMeasures::addMeasures).orElseThrow(), 0))
+                .isEqualTo(report);
+        return report;
     }
 
     private void addRequest(String requestId, String action, int atSeconds, String outcome, String otherKeys) {

@@ -1,10 +1,8 @@
 package io.gridshed.simulator.fleet.population;
 
-import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.primitives.Ints;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.LoadTrace;
@@ -13,6 +11,7 @@ import io.gridshed.simulator.fleet.settings.FleetSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
 import io.gridshed.simulator.fleet.settings.Transport;
 import io.gridshed.simulator.fleet.settings.VendorCloudSettings;
+import io.gridshed.simulator.history.DeviceIds;
 import io.gridshed.simulator.history.DeviceRow;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
@@ -32,8 +31,6 @@ import java.util.stream.IntStream;
  * home have consecutive numbers. Immutable and thread-safe.
  */
 public final class Population {
-    private static final String DEVICE_ID_PREFIX = "d";
-    private static final int ID_DIGIT_COUNT = 8;
 
     private final FleetDefinition definition;
     private final List<Feeder> feeders;
@@ -79,15 +76,13 @@ public final class Population {
     }
 
     public static String formatDeviceId(int device) {
-        return DEVICE_ID_PREFIX + Strings.padStart(Integer.toString(device), ID_DIGIT_COUNT, '0');
+        return DeviceIds.formatId(device);
     }
 
     /** Returns the device that has {@code deviceId}, or -1. */
     public int findDevice(String deviceId) {
-        boolean hasFormat = deviceId.length() == DEVICE_ID_PREFIX.length() + ID_DIGIT_COUNT
-                && deviceId.startsWith(DEVICE_ID_PREFIX);
-        Integer device = hasFormat ? Ints.tryParse(deviceId.substring(DEVICE_ID_PREFIX.length())) : null;
-        return device != null && device >= 0 && device < getDeviceCount() ? device : -1;
+        int device = DeviceIds.parseNumber(deviceId);
+        return device < getDeviceCount() ? device : -1;
     }
 
     public FleetDefinition getDefinition() {

@@ -5,7 +5,7 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.fleet.step.DeviceStep.ReadingFault;
-import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.history.AcknowledgementLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ public final class DeviceReadings {
     private static final int MAX_CURTAILED_RUN_LENGTH = 10;
 
     private final ReadingContext context;
-    private final String deviceId;
+    private final AcknowledgementLog log;
+    private final int deviceNumber;
     private final Appliance appliance;
     /** Starts with the {@link #keptCount} acknowledged readings that are kept for faults. */
     private final MeteredReadings metered = new MeteredReadings();
@@ -48,9 +49,10 @@ public final class DeviceReadings {
     private long runWattHours;
     private long runAcknowledgedMicros;
 
-    public DeviceReadings(ReadingContext context, String deviceId, Appliance appliance) {
+    public DeviceReadings(ReadingContext context, AcknowledgementLog log, int deviceNumber, Appliance appliance) {
         this.context = context;
-        this.deviceId = deviceId;
+        this.log = log;
+        this.deviceNumber = deviceNumber;
         this.appliance = appliance;
     }
 
@@ -149,13 +151,13 @@ public final class DeviceReadings {
     /** Writes the acknowledgements that are not in the history yet. */
     public void logAcknowledgedReadings() {
         if (runCount > 0) {
-            context.log.accept(new AcknowledgedReadingsRow(
+            log.addAcknowledgedReadings(
                     runAcknowledgedMicros,
-                    deviceId,
+                    deviceNumber,
                     context.toStartMillis(runStart) / 1000,
                     context.intervalSeconds,
                     runCount,
-                    runWattHours));
+                    runWattHours);
             runCount = 0;
             runWattHours = 0;
         }

@@ -2,8 +2,6 @@ package io.gridshed.simulator.fleet.readings;
 
 import io.gridshed.agent.platform.ReadingBuffer;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.simulator.history.AcknowledgedReadingsRow;
-import java.util.function.Consumer;
 
 /** What the reading buffers of one thread share. Intervals are numbered from 0 at the origin. */
 public final class ReadingContext {
@@ -11,22 +9,18 @@ public final class ReadingContext {
     final boolean keepsAcknowledgedReadings;
     final ReadingChunk.Builder builder;
     final int[] historyWattHours = new int[ReadingChunk.MAX_READING_COUNT];
-    final Consumer<AcknowledgedReadingsRow> log;
+
     private final long originMillis;
 
     /**
      * @param originMillis the start of an interval, at which the appliances start
      * @param keepsAcknowledgedReadings whether the readings of the run stay in memory, so that faults can resend them
      */
-    public ReadingContext(
-            long originMillis,
-            int intervalSeconds,
-            boolean keepsAcknowledgedReadings,
-            Consumer<AcknowledgedReadingsRow> log) {
+    public ReadingContext(long originMillis, int intervalSeconds, boolean keepsAcknowledgedReadings) {
         this.originMillis = originMillis;
         this.intervalSeconds = intervalSeconds;
         this.keepsAcknowledgedReadings = keepsAcknowledgedReadings;
-        this.log = log;
+
         builder = new ReadingChunk.Builder(intervalSeconds);
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.gridshed.settlement.readings.MeterRegister;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.settings.TelemetrySettings;
-import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,13 +16,13 @@ final class ChargerRegisters {
     private static final long ORIGIN_WATT_HOURS = 100_000_000;
 
     private final DeviceHardware device;
-    private final String deviceId;
+
     private final TelemetrySettings telemetry;
     private @Nullable MeterRegister lastAcknowledged;
 
-    ChargerRegisters(DeviceHardware device, String deviceId, TelemetrySettings telemetry) {
+    ChargerRegisters(DeviceHardware device, TelemetrySettings telemetry) {
         this.device = device;
-        this.deviceId = deviceId;
+
         this.telemetry = telemetry;
     }
 
@@ -73,16 +72,11 @@ final class ChargerRegisters {
         if (readingCount > 0
                 && device.hasMeter()
                 && !device.meter.getAppliance().canReportImpossibleValues()) {
-            device.context
-                    .log()
-                    .acknowledgedReadings
-                    .addRow(new AcknowledgedReadingsRow(
-                            device.context.loop().getNowMicros(),
-                            deviceId,
-                            start.boundaryMillis() / 1000,
-                            telemetry.intervalSeconds(),
-                            readingCount,
-                            end.energyWattHours() - start.energyWattHours()));
+            device.recorder.logAcknowledgedReadings(
+                    start.boundaryMillis() / 1000,
+                    telemetry.intervalSeconds(),
+                    readingCount,
+                    end.energyWattHours() - start.energyWattHours());
         }
     }
 }

@@ -87,7 +87,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         this.blueprint = blueprint;
         this.deviceNumbers = deviceNumbers;
         definition = blueprint.options().population().getDefinition();
-        var log = new GroupLog(blueprint.options().history(), groupNumber);
+        var log = new GroupLog(blueprint.options(), groupNumber);
         sockets = new SharedSockets(
                 Math.clamp(
                         deviceNumbers.length / DEVICES_PER_SOCKET, MIN_SOCKET_COUNT, RouterMappings.MAX_SOCKET_COUNT),
@@ -108,8 +108,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 new ReadingContext(
                         blueprint.originMillis(),
                         definition.telemetry().intervalSeconds(),
-                        blueprint.options().keepsAcknowledgedReadings(),
-                        log.acknowledgedReadings::addRow),
+                        blueprint.options().keepsAcknowledgedReadings()),
                 new ShedLedgers(),
                 new GroupContext.ReadinessCounts(),
                 (long) (OVERRIDE_APPLIANCE_HOURS
@@ -295,6 +294,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
             devices[slot] = new SimulatedDevice(
                     context,
                     slot,
+                    device,
                     blueprint.credentials().getCredentials(device),
                     population.getRegion(device),
                     blueprint

@@ -12,6 +12,7 @@ import io.gridshed.simulator.fleet.readings.DeviceReadings;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.truth.MeteredAppliance;
 import io.gridshed.simulator.fleet.truth.ShedLedger;
+import io.gridshed.simulator.history.PartitionWriter;
 
 /** The part of a device that survives a reboot: appliance, meter, clock and storage, as its agent sees them. */
 abstract class DeviceHardware implements DevicePlatform {
@@ -30,13 +31,14 @@ abstract class DeviceHardware implements DevicePlatform {
     private boolean hasConnected;
     private boolean hasUploadedHistory;
 
-    DeviceHardware(GroupContext context, String deviceId, String region, Appliance appliance, DeviceClock clock) {
+    DeviceHardware(GroupContext context, int deviceNumber, String region, Appliance appliance, DeviceClock clock) {
         this.context = context;
         this.clock = clock;
         this.region = region;
         meter = new MeteredAppliance(appliance);
-        readings = new DeviceReadings(context.readings(), deviceId, appliance);
-        recorder = new DeviceRecorder(context.log(), context.loop(), deviceId);
+        PartitionWriter rows = context.log().addDevice(deviceNumber);
+        readings = new DeviceReadings(context.readings(), rows, deviceNumber, appliance);
+        recorder = new DeviceRecorder(context.log(), context.loop(), rows, deviceNumber);
     }
 
     /**

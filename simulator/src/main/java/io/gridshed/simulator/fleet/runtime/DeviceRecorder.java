@@ -4,16 +4,18 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.fleet.timer.EventLoop;
+import io.gridshed.simulator.history.DeviceIds;
 import io.gridshed.simulator.history.DeviceLogKind;
-import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
+import io.gridshed.simulator.history.PartitionWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the history of one device, and leaves out the rows that repeat what it already holds. */
 final class DeviceRecorder {
     private final GroupLog log;
     private final EventLoop loop;
-    private final String deviceId;
+    private final PartitionWriter rows;
+    private final int deviceNumber;
     private @Nullable LoggedState applied;
     private boolean isAppliedConfirmed;
     private boolean requiresNewSession;
@@ -23,10 +25,11 @@ final class DeviceRecorder {
     private @Nullable LinkReturn stepReturn;
     private @Nullable LinkReturn outageReturn;
 
-    DeviceRecorder(GroupLog log, EventLoop loop, String deviceId) {
+    DeviceRecorder(GroupLog log, EventLoop loop, PartitionWriter rows, int deviceNumber) {
         this.log = log;
         this.loop = loop;
-        this.deviceId = deviceId;
+        this.rows = rows;
+        this.deviceNumber = deviceNumber;
     }
 
     /** Reads what {@link #logConfirmed} compares with. */
@@ -59,13 +62,13 @@ final class DeviceRecorder {
 
     /** @param inputLagMicros how long the message may have waited for another thread before it reached the event loop */
     void logTransmitted(DesiredState state, long requestSentMicros, long inputLagMicros) {
-        log.deviceLog.addRow(new DeviceLogRow(
+        rows.addLogRow(
                 loop.getNowMicros(),
-                deviceId,
+                deviceNumber,
                 DeviceLogKind.TRANSMITTED,
                 internState(state).command(),
                 requestSentMicros,
-                Math.max(loop.getLagMicros(), inputLagMicros)));
+                Math.max(loop.getLagMicros(), inputLagMicros));
     }
 
     /** Returns whether the device did not hold a curtailment of the same event before. */
@@ -133,14 +136,26 @@ final class DeviceRecorder {
         }
     }
 
+    /** For firmware without a {@link DeviceReadings} buffer. */
+    void logAcknowledgedReadings(
+            long firstIntervalStartSeconds, int intervalSeconds, int readingCount, long energyWattHours) {
+        rows.addAcknowledgedReadings(
+                loop.getNowMicros(),
+                deviceNumber,
+                firstIntervalStartSeconds,
+                intervalSeconds,
+                readingCount,
+                energyWattHours);
+    }
+
     void startReconnect(long stepMicros, int readingCount) {
         LinkReturn.writeRow(stepReturn);
-        stepReturn = new LinkReturn(log.reconnects, deviceId, stepMicros, loop.getNowMicros(), readingCount);
+        stepReturn = new LinkReturn(rows, deviceNumber, stepMicros, loop.getNowMicros(), readingCount);
     }
 
     void startOutageReturn(int readingCount) {
         LinkReturn.writeRow(outageReturn);
-        outageReturn = new LinkReturn(log.outageReturns, deviceId, 0, loop.getNowMicros(), readingCount);
+        outageReturn = new LinkReturn(rows, deviceNumber, 0, loop.getNowMicros(), readingCount);
     }
 
     /** Records that a datagram from which a node learns the device's address and state has left the link. */
@@ -192,7 +207,9 @@ final class DeviceRecorder {
         isAppliedConfirmed = false;
         requiresNewSession = state.command().isToken();
         addRow(DeviceLogKind.APPLIED, state.command());
-        log.stateListener.accept(deviceId, state.state());
+        if (log.stateListener != null) {
+            log.stateListener.accept(DeviceIds.formatId(deviceNumber), state.state());
+        }
     }
 
     private LoggedState internState(DesiredState state) {
@@ -204,7 +221,7 @@ final class DeviceRecorder {
     }
 
     private void addRow(DeviceLogKind kind, @Nullable LoggedCommand command) {
-        log.deviceLog.addRow(new DeviceLogRow(
-                loop.getNowMicros(), deviceId, kind, command, /* requestSentMicros= */ 0, loop.getLagMicros()));
+        rows.addLogRow(
+                loop.getNowMicros(), deviceNumber, kind, command, /* requestSentMicros= */ 0, loop.getLagMicros());
     }
 }

@@ -1,40 +1,46 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import com.google.common.io.Closer;
 import io.gridshed.protocol.message.DesiredState;
-import io.gridshed.simulator.history.AcknowledgedReadingsRow;
-import io.gridshed.simulator.history.DeviceLogRow;
-import io.gridshed.simulator.history.HistoryTables;
-import io.gridshed.simulator.history.HistoryWriter;
-import io.gridshed.simulator.history.ReconnectRow;
-import io.gridshed.simulator.history.TableWriter;
+import io.gridshed.simulator.fleet.FleetOptions;
+import io.gridshed.simulator.fleet.FleetPartitions;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.history.BlockFileWriter;
+import io.gridshed.simulator.history.PartitionWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The history files of one device group. */
+/** The history file of one device group. */
 final class GroupLog implements Closeable {
-    final TableWriter<DeviceLogRow> deviceLog;
-    final TableWriter<AcknowledgedReadingsRow> acknowledgedReadings;
-    final TableWriter<ReconnectRow> reconnects;
-    final TableWriter<ReconnectRow> outageReturns;
     final LoggedStateCache states = new LoggedStateCache();
+
     /** When the latest cancel, amend or exemption was sent. */
     long operatorChangeMicros;
 
-    BiConsumer<String, DesiredState> stateListener = (_, _) -> {};
+    /** Null unless something observes the applied states. */
+    @Nullable
+    BiConsumer<String, DesiredState> stateListener;
 
-    private final Closer closer = Closer.create();
+    private final Population population;
+    private final FleetPartitions partitions;
+    private final BlockFileWriter file;
 
-    GroupLog(HistoryWriter history, int fileNumber) throws IOException {
-        deviceLog = closer.register(history.createTable(HistoryTables.DEVICE_LOG, fileNumber));
-        acknowledgedReadings = closer.register(history.createTable(HistoryTables.ACKNOWLEDGED_READINGS, fileNumber));
-        reconnects = closer.register(history.createTable(HistoryTables.RECONNECTS, fileNumber));
-        outageReturns = closer.register(history.createTable(HistoryTables.OUTAGE_RETURNS, fileNumber));
+    GroupLog(FleetOptions options, int fileNumber) throws IOException {
+        population = options.population();
+        partitions = options.createPartitions();
+        file = options.history().createDeviceRows(fileNumber);
+    }
+
+    /** Lists {@code device} in the history, and returns the writer of its rows. */
+    PartitionWriter addDevice(int device) {
+        PartitionWriter rows = file.getPartition(partitions.getPartition(device));
+        rows.addDevice(population.toHistoryRow(device));
+        return rows;
     }
 
     @Override
     public void close() throws IOException {
-        closer.close();
+        file.close();
     }
 }

@@ -1,13 +1,15 @@
 package io.gridshed.simulator.fleet.runtime;
 
+import io.gridshed.simulator.history.DeviceIds;
+import io.gridshed.simulator.history.HistoryTables;
+import io.gridshed.simulator.history.PartitionWriter;
 import io.gridshed.simulator.history.ReconnectRow;
-import io.gridshed.simulator.history.TableWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Times one device from the return of its link until it holds its state and its buffer is acknowledged. */
 final class LinkReturn {
-    private final TableWriter<ReconnectRow> table;
-    private final String deviceId;
+    private final PartitionWriter rows;
+    private final int deviceNumber;
     private final long stepMicros;
     private final long linkUpMicros;
     private final int readingCount;
@@ -16,9 +18,10 @@ final class LinkReturn {
     private long drainedMicros;
     private int acknowledgedCount;
 
-    LinkReturn(TableWriter<ReconnectRow> table, String deviceId, long stepMicros, long linkUpMicros, int readingCount) {
-        this.table = table;
-        this.deviceId = deviceId;
+    /** @param stepMicros 0 after a random outage */
+    LinkReturn(PartitionWriter rows, int deviceNumber, long stepMicros, long linkUpMicros, int readingCount) {
+        this.rows = rows;
+        this.deviceNumber = deviceNumber;
         this.stepMicros = stepMicros;
         this.linkUpMicros = linkUpMicros;
         this.readingCount = readingCount;
@@ -52,14 +55,16 @@ final class LinkReturn {
     /** Writes the row of {@code open}, complete or not. */
     static void writeRow(@Nullable LinkReturn open) {
         if (open != null) {
-            open.table.addRow(new ReconnectRow(
-                    open.deviceId,
-                    open.stepMicros,
-                    open.linkUpMicros,
-                    open.currentStateMicros,
-                    open.readingCount,
-                    open.drainedMicros,
-                    open.firstContactMicros));
+            open.rows.addReconnect(
+                    open.stepMicros == 0 ? HistoryTables.OUTAGE_RETURNS : HistoryTables.RECONNECTS,
+                    new ReconnectRow(
+                            DeviceIds.formatId(open.deviceNumber),
+                            open.stepMicros,
+                            open.linkUpMicros,
+                            open.currentStateMicros,
+                            open.readingCount,
+                            open.drainedMicros,
+                            open.firstContactMicros));
         }
     }
 }

@@ -97,8 +97,7 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
         if (quirks.contains(ChargerQuirk.IGNORES_CURRENT_TIME)) {
             charger.stepClock(device.clock.toDeviceMillis(1000 * blueprint.originMillis()));
         }
-        registers = new ChargerRegisters(
-                device, credentials.deviceId(), population.getDefinition().telemetry());
+        registers = new ChargerRegisters(device, population.getDefinition().telemetry());
     }
 
     @Override

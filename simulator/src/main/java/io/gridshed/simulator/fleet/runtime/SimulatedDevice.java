@@ -43,12 +43,13 @@ final class SimulatedDevice extends DeviceHardware {
     SimulatedDevice(
             GroupContext context,
             int slot,
+            int deviceNumber,
             DeviceCredentials credentials,
             String region,
             Appliance appliance,
             DeviceClock clock,
             HomeLink link) {
-        super(context, credentials.deviceId(), region, appliance, clock);
+        super(context, deviceNumber, region, appliance, clock);
         this.slot = slot;
         this.credentials = credentials;
         this.link = link;

@@ -22,10 +22,12 @@ class DeviceReadingsTest {
     private static final long ORIGIN_MILLIS = 1_800_000_000_000L;
 
     private final List<AcknowledgedReadingsRow> rows = new ArrayList<>();
-    private final ReadingContext context = new ReadingContext(ORIGIN_MILLIS, 300, true, rows::add);
+    private final ReadingContext context = new ReadingContext(ORIGIN_MILLIS, 300, true);
     private final DeviceReadings readings = new DeviceReadings(
             context,
-            "d1",
+            (time, _, start, interval, count, energy) ->
+                    rows.add(new AcknowledgedReadingsRow(time, "d1", start, interval, count, energy)),
+            1,
             new ApplianceModel(LoadModel.PHYSICAL, Map.of(), BehaviorSettings.DEFAULT, null, 1, ORIGIN_MILLIS)
                     .createAppliance(1, DeviceType.THERMOSTAT));
 

@@ -7,6 +7,9 @@ import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.fleet.FleetFixtures;
+import io.gridshed.simulator.fleet.FleetOptions;
+import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.RouterMappings;
 import io.gridshed.simulator.fleet.link.SharedSockets;
@@ -14,9 +17,11 @@ import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
 import io.gridshed.simulator.fleet.timer.EventLoop;
+import io.gridshed.simulator.history.HistoryWriter;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +33,7 @@ class AccessNetworkTest {
     @CsvSource({"0, true", "1, false"})
     void refreshesARouterMappingOnlyWithADatagramThatIsNotLost(double loss, boolean expectsMapping) throws IOException {
         try (var sockets = new SharedSockets(1, List.of(HOST));
+                var log = new GroupLog(createOptions(), 0);
                 var server = new DatagramSocket(0, InetAddress.ofLiteral(HOST))) {
             var node = new NodeAddress(HOST, server.getLocalPort(), server.getLocalPort(), server.getLocalPort());
             int endpointNumber = sockets.resolvePort(node, MessageKind.SYNC).number();
@@ -37,11 +43,12 @@ class AccessNetworkTest {
             // The loop never starts and the device never boots, so neither uses its other parts.
             var loop = new EventLoop(null);
             var network = new AccessNetwork(loop, sockets, mappings);
-            var context = new GroupContext(loop, null, null, network, null, null, null, null, 0);
+            var context = new GroupContext(loop, null, null, network, log, null, null, null, 0);
             var link = new HomeLink(
                     1, 0, NetworkSettings.DEFAULT, new LinkClass("home", 1, loss, 0, Distribution.ofConstant(0), 0));
             var device = new SimulatedDevice(
                     context,
+                    0,
                     0,
                     new DeviceCredentials("d0", new byte[16], new NodeList(List.of(node))),
                     "north",
@@ -54,5 +61,16 @@ class AccessNetworkTest {
             assertThat(mappings.hasMapping(0, endpointNumber, socketIndex, refreshMillis + 1))
                     .isEqualTo(expectsMapping);
         }
+    }
+
+    private static FleetOptions createOptions() {
+        return new FleetOptions(
+                FleetFixtures.createPopulation(
+                        1, 1, "{region_fractions: {north: 1}, device_types: {battery: {fraction: 1}}}"),
+                Shard.WHOLE_FLEET,
+                Path.of(""),
+                null,
+                HistoryWriter.createDiscarding(),
+                1);
     }
 }
