@@ -27,6 +27,8 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.log.TopologyFollower;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.NodeMetrics;
+import io.gridshed.server.upgrade.NodeVersionService;
 import io.gridshed.settlement.readings.ReadingSink;
 import io.gridshed.settlement.readings.RegisterStore;
 import io.grpc.BindableService;
@@ -128,6 +130,8 @@ public final class CellNode {
                 connectorHub,
                 new EquipmentReleases(
                         state, observations, control, EquipmentReleases.createConnectorKindLookup(context))));
+        services.add(new NodeVersionService(connectorHub::listProcessVersions));
+        NodeMetrics.registerClusterVersion(context, LogKind.CONTROL, state::getClusterVersion);
         adapters.startRpcServer(context, connectorHub, services, closer);
 
         routes.addAll(control.createRoutes());

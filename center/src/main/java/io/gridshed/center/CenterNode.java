@@ -26,6 +26,7 @@ import io.gridshed.center.signon.SignOnService;
 import io.gridshed.center.topology.ConnectorService;
 import io.gridshed.center.topology.RegionService;
 import io.gridshed.center.topology.TopologyService;
+import io.gridshed.center.upgrade.UpgradeService;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.proto.cell.TopologyRecord;
@@ -38,9 +39,11 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.log.TopologyFollower;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.NodeMetrics;
 import io.gridshed.server.rpc.RpcServer;
 import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TaskRunner;
+import io.gridshed.server.upgrade.NodeVersionService;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,8 +59,13 @@ public final class CenterNode {
     public static RunningNode startNode(NodeContext context) throws IOException {
         return RunningNode.startNode(context, (_, closer) -> {
             var tokenChecks = new TokenCheckService();
-            closer.register(RpcServer.startServer(
-                    context, List.of(new WallClockService(context.timeSource()), tokenChecks))::close);
+            closer.register(
+                    RpcServer.startServer(
+                            context,
+                            List.of(
+                                    new WallClockService(context.timeSource()),
+                                    tokenChecks,
+                                    new NodeVersionService(Map::of)))::close);
             return tokenChecks.attachApi(startSubsystems(context, closer));
         });
     }
@@ -141,6 +149,8 @@ public final class CenterNode {
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
         routes.add(new ConnectorService(context, replica, links).createRoute());
         routes.addAll(new TopologyService(context, settings, replica).createRoutes());
+        routes.addAll(new UpgradeService(context, replica, links, services.audit()::recordAction).createRoutes());
+        NodeMetrics.registerClusterVersion(context, LogKind.CENTER, replica::getClusterVersion);
         Supplier<TopologyRecord> getTopology =
                 () -> replica.readState(state -> state.getPolicies().getTopology());
         closer.register(TopologyFollower.startFollower(context, getTopology, logs)::close);

@@ -11,7 +11,9 @@ import io.gridshed.dispatch.observation.CellObservations;
 import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.NodeMetrics;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
 import io.gridshed.server.task.TaskRunner;
 import io.gridshed.settlement.premises.PremisesSource;
@@ -146,6 +148,7 @@ public final class CellReadings implements AutoCloseable {
                 "readings-admission",
                 ADMISSION_PERIOD,
                 new ReadingAdmission(readings.log, readings.stateMachine)::maintainLog);
+        NodeMetrics.registerClusterVersion(context, LogKind.READINGS, readings.stateMachine::getClusterVersion);
         readings.tasks.repeatTask(
                 "readings-version",
                 VERSION_PERIOD,

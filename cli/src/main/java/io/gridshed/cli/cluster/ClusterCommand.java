@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             BundleCommand.class,
             AddNodeCommand.class,
             ApplyCommand.class,
+            UpgradeCommand.class,
             TopologyCommand.class
         })
 public final class ClusterCommand {}

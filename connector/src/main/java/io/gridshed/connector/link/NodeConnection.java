@@ -9,6 +9,7 @@ import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.LinkFailure;
 import io.gridshed.gateway.link.proto.NodeBatch;
+import io.gridshed.server.upgrade.Release;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -107,6 +108,8 @@ final class NodeConnection {
             stream.sendBatch(batch.setConnectorTimeMs(context.thread().getNowMillis())
                     .setTopologyVersion(topologyVersion)
                     .setSendFenceNumber(sendFenceNumber)
+                    .setRelease(Release.THIS_VERSION.getRelease())
+                    .setMaxClusterVersion(Release.THIS_VERSION.getMaxClusterVersion())
                     .setAttachedDeviceCount(context.attachments().size())
                     .build());
         }

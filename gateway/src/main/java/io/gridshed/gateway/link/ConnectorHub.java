@@ -16,10 +16,13 @@ import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.Worker;
 import io.gridshed.protocol.credential.Secret;
 import io.gridshed.server.rpc.ConnectorIdentity;
+import io.gridshed.server.upgrade.Release;
+import io.gridshed.server.upgrade.proto.ProcessVersion;
 import io.gridshed.settlement.readings.RegisterStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -102,6 +105,19 @@ public final class ConnectorHub implements Worker {
                         session -> session.getIdentity().processId(),
                         ConnectorSession::getAttachedDeviceCount,
                         Math::max));
+    }
+
+    /** Returns the version of each process that is connected, by its identifier. */
+    public Map<String, ProcessVersion> listProcessVersions() {
+        Map<String, ProcessVersion> versions = new TreeMap<>();
+        for (ConnectorSession session : sessions) {
+            if (session.isLive(LIVENESS_TIMEOUT)) {
+                session.findVersion()
+                        .ifPresent(version -> versions.merge(
+                                session.getIdentity().processId(), version, Release::selectOlderVersion));
+            }
+        }
+        return versions;
     }
 
     /**

@@ -16,7 +16,10 @@ import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.server.rpc.ConnectorIdentity;
+import io.gridshed.server.upgrade.Release;
+import io.gridshed.server.upgrade.proto.ProcessVersion;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Queue;
 import org.jctools.queues.MpscChunkedArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ public final class ConnectorSession implements DeviceLink {
     private volatile int attachedDeviceCount;
     private volatile long sendFenceNumber;
     private volatile boolean isClosed;
+    private volatile @Nullable ProcessVersion version;
 
     ConnectorSession(
             ConnectorIdentity identity,
@@ -81,6 +85,14 @@ public final class ConnectorSession implements DeviceLink {
         topologyVersion = batch.getTopologyVersion();
         attachedDeviceCount = batch.getAttachedDeviceCount();
         sendFenceNumber = batch.getSendFenceNumber();
+        if (version == null) {
+            version = batch.getMaxClusterVersion() == 0
+                    ? Release.PREVIOUS_VERSION
+                    : ProcessVersion.newBuilder()
+                            .setRelease(batch.getRelease())
+                            .setMaxClusterVersion(batch.getMaxClusterVersion())
+                            .build();
+        }
         batch.getRequestsList().forEach(request -> requests.handleRequest(this, request));
     }
 
@@ -111,6 +123,11 @@ public final class ConnectorSession implements DeviceLink {
 
     ConnectorIdentity getIdentity() {
         return identity;
+    }
+
+    /** Returns nothing before the first batch. */
+    Optional<ProcessVersion> findVersion() {
+        return Optional.ofNullable(version);
     }
 
     int getTopologyVersion() {

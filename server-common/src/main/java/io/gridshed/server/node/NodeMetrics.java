@@ -3,6 +3,7 @@ package io.gridshed.server.node;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.upgrade.Release;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -11,11 +12,19 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
 
 /** The metrics that every node has: its logs, its certificates, its disk and its JVM. */
 public final class NodeMetrics {
     private NodeMetrics() {}
+
+    public static void registerClusterVersion(NodeContext context, LogKind kind, IntSupplier getVersion) {
+        Gauge.builder("gridshed.log.cluster.version", getVersion::getAsInt)
+                .description("The cluster version of this node's replica of the log")
+                .tags("site", context.node().site(), "log", kind.getLogName())
+                .register(context.metrics());
+    }
 
     /** @param logs by {@link LogKind#getLogName} */
     public static void registerMetrics(NodeContext context, Map<String, ReplicatedLog> logs) {
@@ -37,6 +46,10 @@ public final class NodeMetrics {
                 .getEpochSecond();
         Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", () -> expirySeconds)
                 .description("When the certificate that this process loaded expires")
+                .register(metrics);
+        Gauge.builder("gridshed.max.cluster.version", Release.THIS_VERSION::getMaxClusterVersion)
+                .description("The highest cluster version that this process supports")
+                .tag("release", Release.getName())
                 .register(metrics);
         if (ResidentMemory.isSupported()) {
             Gauge.builder("process.resident.memory.bytes", () -> ResidentMemory.measureBytes(ProcessHandle.current()))

@@ -11,6 +11,7 @@ final class RpcAccess {
             ImmutableSetMultimap.<String, Caller>builder()
                     .put("CenterTokenService/CheckToken", Caller.OTHER_REGION)
                     .put("DigestService/Subscribe", Caller.SAME_SITE)
+                    .putAll("NodeVersionService/GetNodeVersion", Caller.CENTER, Caller.SAME_SITE)
                     .put("MeterService/ListFaultyMeters", Caller.CENTER)
                     .put("RegionPremisesService/CheckBatch", Caller.CENTER)
                     .put("RegionPremisesService/CommitImport", Caller.CENTER)

@@ -4,6 +4,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.gridshed.registry.format.ClusterVersion;
+import io.gridshed.server.upgrade.proto.ProcessVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
@@ -19,6 +21,17 @@ import java.util.jar.JarFile;
 
 /** Identifies the code that this process runs. */
 public final class Release {
+    public static final ProcessVersion THIS_VERSION = ProcessVersion.newBuilder()
+            .setRelease(getName())
+            .setMaxClusterVersion(ClusterVersion.NEWEST)
+            .build();
+
+    /** Stands for a process that reports no version. */
+    public static final ProcessVersion PREVIOUS_VERSION = ProcessVersion.newBuilder()
+            .setRelease("0.3.0")
+            .setMaxClusterVersion(ClusterVersion.PREVIOUS)
+            .build();
+
     private static final Supplier<String> CODE_HASH = Suppliers.memoize(Release::hashJars);
 
     private Release() {}
@@ -26,6 +39,11 @@ public final class Release {
     /** Returns a name such as {@code 0.4.0}. Different builds may have one name. */
     public static String getName() {
         return Objects.requireNonNullElse(Release.class.getPackage().getImplementationVersion(), "unpackaged");
+    }
+
+    /** Returns the one that supports fewer cluster versions. */
+    public static ProcessVersion selectOlderVersion(ProcessVersion first, ProcessVersion second) {
+        return first.getMaxClusterVersion() <= second.getMaxClusterVersion() ? first : second;
     }
 
     /** Returns a hash of the content of every jar, which is equal only for processes that run the same code. The first call reads files. */

@@ -6,6 +6,7 @@ import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.upgrade.NodeVersionService;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedLog;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
@@ -21,6 +22,7 @@ final class CenterProgram extends NodeProgram {
     CenterProgram(SimulatedProcess process, LogGroup group, SimulatedCluster cluster) throws IOException {
         super(process, cluster, Map.of(LogKind.CENTER, group));
         endpoint.addService(new WallClockService(process.getHost()));
+        endpoint.addService(new NodeVersionService(Map::of));
         routes = CenterNode.startSubsystems(cluster.createNodeContext(this), cluster.createCloser())
                 .routes();
     }
