@@ -57,6 +57,7 @@ class RpcAccessTest {
             Map.entry("ConnectorLinkService", Set.of("chargers-1")),
             Map.entry("DigestService", Set.of("north-1")),
             Map.entry("MeterService", Set.of("center-1")),
+            Map.entry("NodeVersionService", Set.of("center-1", "north-1")),
             Map.entry("RegionPremisesService", Set.of("center-1")),
             Map.entry("PartitionService", Set.of("north-1")),
             Map.entry("ReadingForwardingService", Set.of("south-1")),
