@@ -50,6 +50,12 @@ groups:
         annotations:
           summary: "The center cannot dispatch in {{ $labels.region }}."
           runbook: a-region-is-cut-off
+      - alert: GridshedCellTooLarge
+        expr: max by (cell) (gridshed_center_cell_devices) > 2500000
+        labels: {severity: warning}
+        annotations:
+          summary: "The cell {{ $labels.cell }} has more than 2.5 million devices."
+          runbook: a-cell-is-too-large
       - alert: GridshedEventUndelivered
         expr: min by (region) (gridshed_center_region_pending_events) > 0
         for: 30s

@@ -435,6 +435,7 @@ public final class CenterState {
         RoaringBitmap devices = RoaringBitmap.or(
                 directory.findDevices(request.getSubjectDeviceIdsList()),
                 directory.findDevices(request.getReleaseDevices().getDeviceIdsList()),
+                directory.findDevices(DeviceTransfers.listDeviceIds(request.getMoveDevices())),
                 directory.findDevices(request.getRotateKeys().getDeviceIdsList()));
         return devices.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(devices);
     }
@@ -470,6 +471,7 @@ public final class CenterState {
                         earliestMillis);
             case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
             case RELEASE_DEVICES -> transfers.releaseDevices(requestId, request.getReleaseDevices());
+            case MOVE_DEVICES -> transfers.moveDevices(requestId, request.getMoveDevices());
             case ROTATE_KEYS ->
                 new KeyRotation(directory, outbox, transfers, formerRegions, version)
                         .rotateKeys(requestId, request.getRotateKeys());

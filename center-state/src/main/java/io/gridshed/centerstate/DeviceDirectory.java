@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -63,6 +64,10 @@ public final class DeviceDirectory {
     private final List<Location> locations = new CopyOnWriteArrayList<>();
 
     private final IntColumn locationIndexes = new IntColumn();
+
+    /** By index into {@link #locations}. */
+    private final List<AtomicInteger> deviceCounts = new CopyOnWriteArrayList<>();
+
     private final IntConsumer beforeListingChange;
 
     /**
@@ -267,6 +272,15 @@ public final class DeviceDirectory {
                         .anyMatch(index -> values.contains(table.getValue(DeviceField.PROGRAM, index)));
     }
 
+    /** Returns the number of devices that are in {@code region} or are moving there, without a scan. */
+    public int countDevices(String region) {
+        return IntStream.range(0, locations.size())
+                .filter(locationIndex ->
+                        getFinalRegion(locations.get(locationIndex)).equals(region))
+                .map(locationIndex -> deviceCounts.get(locationIndex).get())
+                .sum();
+    }
+
     /** Returns the number of devices by region, from a sample of bounded size. */
     public Map<String, Double> estimateDeviceCounts() {
         int deviceCount = getDeviceCount();
@@ -283,6 +297,15 @@ public final class DeviceDirectory {
 
     /** Visits each of the region's devices in {@code scope}. */
     public HomeSizes measureHomeSizes(String region, EventScope scope) {
+        return new HomeSizes(table, findMatchingDevices(region, scope));
+    }
+
+    /** Returns whether the region owns a device in {@code scope}. It may scan. */
+    public boolean hasScopeDevices(String region, EventScope scope) {
+        return !findMatchingDevices(region, scope).isEmpty();
+    }
+
+    private RoaringBitmap findMatchingDevices(String region, EventScope scope) {
         RoaringBitmap devices = findScopeDevices(region, scope);
         if (scope.getDeviceTypesCount() > 0) {
             devices = Bitmaps.filterBitmap(
@@ -294,7 +317,7 @@ public final class DeviceDirectory {
             devices = Bitmaps.filterBitmap(
                     devices, index -> programs.contains(table.getValue(DeviceField.PROGRAM, index)));
         }
-        return new HomeSizes(table, devices);
+        return devices;
     }
 
     /** Returns whether {@code outer} admits every device that {@code inner} does. It compares labels and regions by their devices. */
@@ -363,6 +386,7 @@ public final class DeviceDirectory {
         var values = new int[devices.size() - knownDevices.size()];
         if (values.length > 0) {
             Arrays.fill(values, addLocation(createOwnedLocation(region)));
+            deviceCounts.get(values[0]).addAndGet(values.length);
             locationIndexes.setValues(getDeviceCount(), values, values.length);
             table.publishDevices();
         }
@@ -428,8 +452,10 @@ public final class DeviceDirectory {
     }
 
     void restoreGroup(DeviceGroup group) {
+        RoaringBitmap devices = Bitmaps.decodeBitmap(group.getDevices());
+        deviceCounts.add(new AtomicInteger(devices.getCardinality()));
         locations.add(new Location(group.getRegion(), group.getOwnership(), group.getDestinationRegion()));
-        for (int index : Bitmaps.decodeBitmap(group.getDevices())) {
+        for (int index : devices) {
             locationIndexes.setValue(index, locations.size() - 1);
         }
     }
@@ -453,6 +479,7 @@ public final class DeviceDirectory {
 
     private int addLocation(Location location) {
         if (!locations.contains(location)) {
+            deviceCounts.add(new AtomicInteger());
             locations.add(location);
         }
         return locations.indexOf(location);
@@ -462,7 +489,9 @@ public final class DeviceDirectory {
         if (!getFinalRegion(location).equals(getFinalRegion(index))) {
             beforeListingChange.accept(index);
         }
+        deviceCounts.get(locationIndexes.getValue(index)).decrementAndGet();
         locationIndexes.setValue(index, addLocation(location));
+        deviceCounts.get(locationIndexes.getValue(index)).incrementAndGet();
         table.setValue(DeviceField.IS_OWNED, index, isRemoved(index) ? 0 : 1);
     }
 

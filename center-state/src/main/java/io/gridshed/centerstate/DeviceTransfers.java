@@ -13,6 +13,7 @@ import io.gridshed.proto.cell.ReleaseDevices;
 import io.gridshed.proto.cell.TransferRecord;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.DeviceOwnership;
+import io.gridshed.proto.center.MoveDevices;
 import io.gridshed.proto.center.OutboxItem;
 import io.gridshed.proto.center.OutboxItemDelivered;
 import io.gridshed.registry.device.DeviceIdTable;
@@ -96,6 +97,28 @@ final class DeviceTransfers {
         return Decisions.acceptForRegions(regions).toBuilder()
                 .setEffectiveMillis(destination.isEmpty() ? 0 : computeEffectiveMillis(deviceIds))
                 .build();
+    }
+
+    /** Starts all parts of a move, or none. */
+    Decision moveDevices(String requestId, MoveDevices request) {
+        return checkOwned(listDeviceIds(request)).orElseGet(() -> {
+            Set<String> regions = new TreeSet<>();
+            long effectiveMillis = 0;
+            for (ReleaseDevices part : request.getPartsList()) {
+                Decision decision = releaseDevices(requestId, part);
+                regions.addAll(decision.getRegistryRegionsList());
+                effectiveMillis = Math.max(effectiveMillis, decision.getEffectiveMillis());
+            }
+            return Decisions.acceptForRegions(regions).toBuilder()
+                    .setEffectiveMillis(effectiveMillis)
+                    .build();
+        });
+    }
+
+    static List<String> listDeviceIds(MoveDevices request) {
+        return request.getPartsList().stream()
+                .flatMap(part -> part.getDeviceIdsList().stream())
+                .toList();
     }
 
     /** Takes the second step of the moves and removals among {@code items}, which their source has confirmed. */

@@ -59,6 +59,7 @@ final class Enrollment {
     Decision importDevices(DeviceBatch batch, long nowMillis) {
         String region = batch.getRegion();
         var enrolled = new RoaringBitmap();
+        Map<String, RoaringBitmap> enrolledByCell = new TreeMap<>(Map.of(region, enrolled));
         List<String> returning = new ArrayList<>();
         var outdatedInFormerRegions = new RoaringBitmap();
         List<String> skippedIds = new ArrayList<>();
@@ -67,10 +68,12 @@ final class Enrollment {
         for (DeviceRecord device : addNewDevices(batch, enrolled)) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             String finalRegion = directory.getFinalRegion(index);
+            // A concurrent import may have placed the device elsewhere in the region.
+            String cell = batch.getSiblingCellsList().contains(finalRegion) ? finalRegion : region;
             DeviceRecord earlier = directory.getRecord(index);
             DeviceRecord merged = formerRegions.deriveFormerGroups(
                     earlier, retainFields(device, earlier, batch.getRetainedFieldsList()), groupsByName);
-            if ((!finalRegion.isEmpty() && !finalRegion.equals(region))
+            if ((!finalRegion.isEmpty() && !finalRegion.equals(cell))
                     || hasEmptyComfortRange(merged)
                     || retainsLimitOfOtherType(earlier, merged, batch)) {
                 skippedIds.add(device.getDeviceId());
@@ -93,14 +96,19 @@ final class Enrollment {
             }
             switch (directory.getOwnership(index)) {
                 case DEVICE_OWNERSHIP_RELEASING ->
-                    directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, region);
+                    directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, cell);
                 case DEVICE_OWNERSHIP_REMOVED -> returning.add(device.getDeviceId());
-                default -> enrolled.add(index);
+                default ->
+                    enrolledByCell
+                            .computeIfAbsent(cell, _ -> new RoaringBitmap())
+                            .add(index);
             }
         }
         preserveEarlierRecords(earlierRecords);
-        formerRegions.shareVendorGroups(batch.getRequestId(), enrolled);
-        outbox.addEnrollment(region, batch.getRequestId(), enrolled);
+        enrolledByCell.forEach((cell, devices) -> {
+            formerRegions.shareVendorGroups(batch.getRequestId(), devices);
+            outbox.addEnrollment(cell, batch.getRequestId(), devices);
+        });
         transfers.enrollRemovedDevices(region, batch.getRequestId(), returning);
         formerRegions.updateReleasingAndFormerRegions(batch.getRequestId(), outdatedInFormerRegions);
         return skippedIds.isEmpty()

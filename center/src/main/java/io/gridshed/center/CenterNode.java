@@ -95,8 +95,8 @@ public final class CenterNode {
         });
         var clock = new CenterClock(context.timeSource(), links::listContacts);
         var replica = CenterReplica.createReplica(
-                stateMachine, log, clock, context.config().getRegionNames());
-        context.liveConfig().addListener(config -> replica.setRegions(config.getRegionNames()));
+                stateMachine, log, clock, context.config().getCellNames());
+        context.liveConfig().addListener(config -> replica.setCellMap(config.getCellMap()));
         closer.register(Reconciler.startReconciler(
                 context, context.createTaskRunner(), replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.createServices(context, settings, replica, links);
@@ -170,8 +170,13 @@ public final class CenterNode {
                         health -> health.pendingEventIds().size());
         context.liveConfig()
                 .forEachRegion(region -> gauges.forEach((name, getValue) -> Gauge.builder(
-                                name, () -> getValue.applyAsDouble(regions.getRegionHealth(region)))
+                                name, () -> getValue.applyAsDouble(regions.getCellHealth(region)))
                         .tag("region", region)
                         .register(context.metrics())));
+        context.liveConfig()
+                .forEachRegion(
+                        cell -> Gauge.builder("gridshed.center.cell.devices", () -> regions.countPlacedDevices(cell))
+                                .tag("cell", cell)
+                                .register(context.metrics()));
     }
 }

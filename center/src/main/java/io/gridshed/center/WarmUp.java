@@ -52,11 +52,12 @@ final class WarmUp {
                 stateMachine,
                 new InMemoryLog(stateMachine),
                 context.timeSource(),
-                context.config().getRegionNames());
+                context.config().getCellNames());
         replica.raiseClusterVersion(links.listContacts().stream()
                 .mapToInt(contact -> contact.status().getClusterVersion())
                 .min()
                 .orElse(ClusterVersion.PREVIOUS));
+
         return CenterServices.createServices(
                         context, CenterSettings.DEFAULT.withDeliveryTimeout(Duration.ofMillis(1)), replica, links)
                 .events();

@@ -735,7 +735,7 @@ class ReconciliationTest {
                 north.statusCalls.drainPermits();
                 north.statusCalls.acquireUninterruptibly(3);
                 maxPendingCount.accumulateAndGet(
-                        services.regions().getRegionHealth("north").pendingChangeCount(), Math::max);
+                        services.regions().getCellHealth("north").pendingChangeCount(), Math::max);
             }
         };
 
@@ -869,7 +869,7 @@ class ReconciliationTest {
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
         log = newLog;
         var replica = CenterReplica.createReplica(
-                stateMachine, log, context.timeSource(), context.config().getRegionNames());
+                stateMachine, log, context.timeSource(), context.config().getCellNames());
         var links = new CellLinks(context, LONG_TIMEOUT);
         leaderReplica = replica;
         startReconciler(links);
@@ -933,7 +933,7 @@ class ReconciliationTest {
     }
 
     private void waitForState(String region, ClusterHealth.CellState state) {
-        waitUntil().until(() -> services.regions().getRegionHealth(region).state() == state);
+        waitUntil().until(() -> services.regions().getCellHealth(region).state() == state);
     }
 
     private static Outcome exemptDevice(CenterServices center, String deviceId) {

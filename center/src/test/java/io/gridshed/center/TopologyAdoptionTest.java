@@ -45,7 +45,7 @@ class TopologyAdoptionTest {
             log.awaitReady().join();
             log.appendEntry(entry.build().toByteArray()).join();
 
-            assertThat(context.config().getRegionNames()).containsExactly("north", "west");
+            assertThat(context.config().getCellMap().listRegions()).containsExactly("north", "west");
         }
     }
 }

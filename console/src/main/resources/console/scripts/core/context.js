@@ -59,7 +59,11 @@ export class Context {
       async () => this.#setClock(await api.readJson("v1/session")),
       SLOW_INTERVAL_MILLIS,
     );
-    this.#timeZones = new Map(session.regions.map((region) => [region.region, new TimeZone(region.time_zone)]));
+    this.#timeZones = new Map(
+      session.regions.flatMap(({ region, time_zone: zone, cells = [] }) =>
+        [region, ...cells.map(({ cell }) => cell)].map((name) => [name, new TimeZone(zone)]),
+      ),
+    );
     /** The zone of times that concern no single region. */
     this.timeZone = this.getTimeZone(this.isCenter ? (session.regions[0]?.region ?? "") : session.site);
     this.monitor = new Monitor(api, () => this.getNowMillis(), renderConsole);
@@ -83,7 +87,7 @@ export class Context {
     return Date.now() + this.#clockOffsetMillis;
   }
 
-  /** @param {string} region */
+  /** @param {string} region or one of its cells */
   getTimeZone(region) {
     return this.#timeZones.get(region) ?? new TimeZone("UTC");
   }

@@ -106,7 +106,12 @@ export function formatConstant(name) {
  * @param {number} [maxNameCount] of each filter
  */
 export function formatScope(
-  { scope, left_out_regions: leftOut = [], locally_cancelled_regions: cancelled = [] },
+  {
+    scope,
+    left_out_regions: leftOut = [],
+    left_out_cells: leftOutCells = [],
+    locally_cancelled_regions: cancelled = [],
+  },
   maxNameCount = MAX_NAME_COUNT,
 ) {
   /** @type {(noun: string, names?: string[]) => string} */
@@ -120,7 +125,8 @@ export function formatScope(
   ];
   const parts = [
     filters.filter(Boolean).join(" · ") || "Whole fleet",
-    leftOut.length > 0 && `${formatFilter("region", leftOut)} left out`,
+    leftOut.length > 0 &&
+      `${formatFilter("region", leftOut)}${leftOutCells.length > 0 ? ` (${formatFilter("cell", leftOutCells)})` : ""} left out`,
     cancelled.length > 0 && `${formatFilter("region", cancelled)} cancelled locally`,
   ];
   return parts.filter(Boolean).join(" · ");

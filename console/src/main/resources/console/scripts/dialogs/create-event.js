@@ -3,6 +3,7 @@
 import { html } from "../core/dom.js";
 import { formatNames, formatTarget } from "../core/format.js";
 import { createAddress } from "../core/navigation.js";
+import { formatRegions } from "../model/cells.js";
 import { isDispatching } from "../model/round-history.js";
 import { renderCallout, renderResource } from "../views/components.js";
 import { openChangeDialog } from "./dialog.js";
@@ -21,7 +22,7 @@ export function openCreateDialog(context, request, preview) {
   discardObsoleteSubmission(context, intent);
   let shownPreview = /** @type {Api.EventPreview} */ (preview.value);
   /** @type {string | undefined} absent after a refusal, which has already reported the change */
-  let reviewedRegions = listRegions(shownPreview).join();
+  let reviewedRegions = formatRegions(listRegions(shownPreview), shownPreview.unreachable_cells);
   openChangeDialog(context, {
     title: `Shed ${formatTarget(shownPreview.target_mw)}?`,
     renderDetails: () =>
@@ -50,7 +51,7 @@ export function openCreateDialog(context, request, preview) {
     resource: preview,
     checkPrecondition: async () => {
       const previousRegions = reviewedRegions;
-      reviewedRegions = listRegions(shownPreview).join();
+      reviewedRegions = formatRegions(listRegions(shownPreview), shownPreview.unreachable_cells);
       if (previousRegions !== undefined && previousRegions !== reviewedRegions) {
         throw new Error("The regions have changed since your review. Check them above, and confirm again.");
       }
@@ -71,7 +72,9 @@ export function openCreateDialog(context, request, preview) {
         duration_s: undefined,
         end,
         restore_window_s: shownPreview.has_feeder_window ? undefined : windowSeconds,
-        expected_regions: listRegions(shownPreview),
+        expected_regions: listRegions(shownPreview).filter(
+          (region) => !shownPreview.unreachable_regions.includes(region),
+        ),
       };
       return { method: "POST", path: "v1/events", body };
     },

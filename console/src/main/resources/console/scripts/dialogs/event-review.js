@@ -13,6 +13,7 @@ import {
   formatTarget,
   sumValues,
 } from "../core/format.js";
+import { formatRegions, listCellShares } from "../model/cells.js";
 import { findPeakMw, listRemainingSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderProperties } from "../views/components.js";
@@ -76,7 +77,7 @@ export function renderPreviewSummary(context, preview) {
   const { event, load_return: loadReturn } = preview;
   const regions = listRegions(preview);
   const isQuoted = regions.length > 0;
-  const unreachableRegions = preview.unreachable_regions.join(", ");
+  const unreachableRegions = formatRegions(preview.unreachable_regions, preview.unreachable_cells);
   const times = { ...preview, earliest_command: event.earliest_command };
   return [
     renderFigures([
@@ -149,7 +150,7 @@ export function renderAmendSummary(context, preview, present, status) {
  * @param {Api.EventSummary | undefined} amended absent without a preview
  */
 export function renderRegionWarnings(context, status, amended) {
-  const unreachableRegions = status.unreachable_regions.join(", ");
+  const unreachableRegions = formatRegions(status.unreachable_regions, status.unreachable_cells);
   return [
     renderClosedRegions(context, status, amended),
     unreachableRegions &&
@@ -167,9 +168,9 @@ export function renderRegionWarnings(context, status, amended) {
  */
 function renderClosedRegions(context, status, amended) {
   const closedRegions = listClosedRegions(status);
-  const openShares = Object.entries(amended?.shares_mw ?? {}).filter(([region]) => !closedRegions.includes(region));
+  const openShares = (amended ? listCellShares(amended) : []).filter(({ cell }) => !closedRegions.includes(cell));
   const openMw = amended?.target_mw
-    ? (sumValues(openShares, ([, shareMw]) => shareMw) * findPeakMw(amended, context.getNowMillis())) /
+    ? (sumValues(openShares, ({ shareMw }) => shareMw) * findPeakMw(amended, context.getNowMillis())) /
       amended.target_mw
     : undefined;
   return (

@@ -1,5 +1,6 @@
-/** @file Sums the regions' rounds, which are not synchronized, into one time series. */
+/** @file Sums the cells' rounds, which are not synchronized, into one time series. */
 
+import { expandCells } from "./cells.js";
 import { sumMarginsMw } from "./margin.js";
 import { estimateRoundIntervalMillis, getRoundTimeoutMillis, isDispatching } from "./round-history.js";
 
@@ -26,7 +27,8 @@ const MINIMUM_BUCKET_MILLIS = 2000;
  * @param {LiveEvent} liveEvent
  * @returns {EventSample[]}
  */
-export function createEventSeries({ status, history }) {
+export function createEventSeries({ status: regionalStatus, history }) {
+  const status = expandCells(regionalStatus);
   const regions = Object.keys(status.event.shares_mw).map((name) => describeRegion({ status, history }, name));
   const entries = regions
     .flatMap((region) =>

@@ -112,10 +112,13 @@ export class Monitor {
     );
   }
 
-  /** Returns the regions that this node cannot reach, so that a page need not wait for their timeouts. */
+  /** Returns the regions and cells that this node cannot reach, so that a page need not wait for their timeouts. */
   async fetchCutOffRegions() {
     const health = this.health.value ?? (await this.health.fetchCurrentValue().catch(() => undefined));
-    return (health?.regions ?? []).filter(({ state }) => state === "unreachable").map(({ region }) => region);
+    return (health?.regions ?? [])
+      .flatMap((region) => [region, ...(region.cells ?? [])])
+      .filter(({ state }) => state === "unreachable")
+      .map(({ region, cell }) => cell ?? region);
   }
 
   /**

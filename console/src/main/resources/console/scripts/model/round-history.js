@@ -1,5 +1,7 @@
 /** @file Accumulates an event's rounds over polls, so that each poll transfers only the new ones. */
 
+import { listCellStatuses } from "./cells.js";
+
 const MINIMUM_ROUND_TIMEOUT_MILLIS = 30_000;
 
 /** @param {Api.EventSummary["state"]} state */
@@ -39,7 +41,7 @@ export class RoundHistory {
   #completeRegions = new Set();
 
   /**
-   * Returns a region's rounds from the first, without gaps.
+   * Returns the rounds of a cell, or of a region that has only one, from the first, without gaps.
    *
    * @param {string} region
    */
@@ -47,8 +49,9 @@ export class RoundHistory {
     return this.#roundsByRegion.get(region) ?? [];
   }
 
-  /** @param {Api.RegionEventStatus[]} regions the answer to a poll with the present `afterRound` */
-  mergeRounds(regions) {
+  /** @param {Api.RegionEventStatus[]} statuses the answer to a poll with the present `afterRound` */
+  mergeRounds(statuses) {
+    const regions = listCellStatuses(statuses);
     for (const { region, state, rounds } of regions) {
       const knownRounds = this.getRounds(region);
       if (knownRounds.length >= this.afterRound) {

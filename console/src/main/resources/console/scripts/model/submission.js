@@ -3,6 +3,7 @@
 import { ApiError, encodePath } from "../core/api.js";
 import { localizeMessage } from "../core/api-messages.js";
 import { LIVE_INTERVAL_MILLIS } from "../core/resource.js";
+import { formatRegions } from "./cells.js";
 
 /** @import { ApiRequest } from "../core/api.js" */
 /** @import { Context, Refreshable } from "../core/context.js" */
@@ -83,15 +84,15 @@ export class Submission {
       const cause = response.stopped_event_state === "cancelled" ? "been cancelled" : "ended";
       return `${this.subject}: accepted earlier, but ${response.event?.event_id} has since ${cause}.`;
     }
-    /** @type {[string, string[]][]} */
+    /** @type {[string, string[], (string[] | undefined)?][]} */
     const groups = [
       ["In effect in", response.effective_regions],
-      ["Pending in", response.pending_regions],
-      ["Left out:", response.refused_regions],
+      ["Pending in", response.pending_regions, response.pending_cells],
+      ["Left out:", response.refused_regions, response.refused_cells],
     ];
     const sentences = groups
       .filter(([, regions]) => regions.length > 0)
-      .map(([label, regions]) => `${label} ${regions.join(", ")}.`);
+      .map(([label, regions, cells]) => `${label} ${formatRegions(regions, cells)}.`);
     // The detail of a pending outcome repeats the regions.
     const detail =
       response.pending_regions.length > 0

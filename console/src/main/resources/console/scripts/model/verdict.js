@@ -8,6 +8,7 @@ import {
   formatQuantity,
   sumValues,
 } from "../core/format.js";
+import { expandCells, formatRegions } from "./cells.js";
 import { CLOCK_TOLERANCE_MILLIS, getRampInStartMillis } from "./event-schedule.js";
 import { sumMarginsMw } from "./margin.js";
 import { getRoundTimeoutMillis, isDispatching } from "./round-history.js";
@@ -61,8 +62,9 @@ export function describeState(event, isPending, nowMillis, assignedCount) {
  * @param {number} nowMillis
  * @returns {Verdict}
  */
-export function assessEvent(liveEvent, isStale, nowMillis) {
-  const { status } = liveEvent;
+export function assessEvent({ status: regionalStatus, history }, isStale, nowMillis) {
+  const status = expandCells(regionalStatus);
+  const liveEvent = { status, history };
   const { event } = status;
   if (isStale) {
     return { tone: "critical", headline: "No current data", detail: "The figures are the last ones received." };
@@ -138,7 +140,7 @@ function markAlarms(verdict, { alarms }) {
  */
 function findMissingData({ status, history }, nowMillis) {
   if (status.unreachable_regions.length > 0) {
-    const detail = `No answer from ${status.unreachable_regions.join(", ")}. The figures cover the other regions only.`;
+    const detail = `No answer from ${formatRegions(status.unreachable_regions, status.unreachable_cells)}. The figures cover the other regions only.`;
     return { tone: "critical", headline: "Total unknown", detail };
   }
   const regions = status.regions.filter(
@@ -208,11 +210,12 @@ function compareWithTarget(status, nowMillis) {
 }
 
 /**
- * Returns the regions in which a running event was cancelled locally, or ended before an extension arrived.
+ * Returns the cells in which a running event was cancelled locally, or ended before an extension arrived.
  *
  * @param {Api.EventStatus} status
  */
-export function listClosedRegions({ event, regions }) {
+export function listClosedRegions(status) {
+  const { event, regions } = expandCells(status);
   const stoppedRegions = regions.filter((region) => !isDispatching(region.state)).map(({ region }) => region);
   return [...new Set([...event.locally_cancelled_regions, ...stoppedRegions])].sort();
 }
@@ -264,7 +267,7 @@ function assessFinishedEvent(status) {
       tone: "warning",
       headline,
       isFinished: true,
-      detail: `No answer from ${status.unreachable_regions.join(", ")}.`,
+      detail: `No answer from ${formatRegions(status.unreachable_regions, status.unreachable_cells)}.`,
     };
   }
   const lostRegions = Object.keys(status.event.shares_mw).filter((name) =>

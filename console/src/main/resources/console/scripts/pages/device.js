@@ -129,6 +129,7 @@ function renderEnrollment(device) {
   return renderProperties([
     ["Status", formatConstant(device.enrollment)],
     ["Region", [device.region, device.destination_region].filter(Boolean).join(" → ")],
+    ["Cell", [device.cell, device.destination_cell].filter(Boolean).join(" → ")],
     ["Type", `${formatConstant(device.device_type)}, ${device.rated_kw} kW`],
     ["Home", device.home_id && renderLink(device.home_id, "home", { home: device.home_id })],
     ["Substation", device.substation],

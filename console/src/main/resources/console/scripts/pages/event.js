@@ -3,6 +3,7 @@
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatDuration, formatNumber, formatQuantity } from "../core/format.js";
+import { listCellShares, listCellStatuses } from "../model/cells.js";
 import {
   renderBadge,
   renderButton,
@@ -77,7 +78,8 @@ export function createEventPage(context, parameters) {
  * @param {Context} context
  * @param {Api.EventStatus} status
  */
-function renderOutlook(context, { event, plan, regions, load_return: loadReturn }) {
+function renderOutlook(context, { event, plan, regions: statuses, load_return: loadReturn }) {
+  const regions = listCellStatuses(statuses);
   const timeZone = context.getEventTimeZone(event);
   if (plan) {
     const summary = `${formatQuantity(plan.capacity_mw, event.target_mw)} MW can be held to the end · computed ${formatDuration(plan.age_ms)} ago`;
@@ -95,7 +97,7 @@ function renderOutlook(context, { event, plan, regions, load_return: loadReturn 
       renderReboundChart(
         regions,
         timeZone,
-        context.isCenter && regions.length === Object.keys(event.shares_mw).length
+        context.isCenter && regions.length === listCellShares(event).length
           ? event.load_shape?.max_rebound_mw
           : undefined,
       ),
@@ -109,7 +111,7 @@ function renderOutlook(context, { event, plan, regions, load_return: loadReturn 
  * @param {Api.EventStatus} status
  */
 function renderRegions(context, status) {
-  const rows = [...Object.keys(status.event.shares_mw), ...status.event.left_out_regions].map((name) => ({
+  const rows = [...new Set([...Object.keys(status.event.shares_mw), ...status.event.left_out_regions])].map((name) => ({
     name,
     shareMw: status.event.shares_mw[name],
     live: status.regions.find((region) => region.region === name),
@@ -127,6 +129,8 @@ function renderRegions(context, status) {
         live?.is_cancelled_locally || status.event.locally_cancelled_regions.includes(name)
           ? renderBadge("warning", "Cancelled locally")
           : live && renderRegionState(context, status.event, live),
+        live?.missing_cells && renderBadge("critical", `Partial, without ${live.missing_cells.join(", ")}`),
+        live && status.event.left_out_regions.includes(name) && renderBadge("warning", "Partly left out"),
         status.pending_regions.includes(name) && renderBadge("warning", "Pending"),
       ],
     ],
@@ -158,20 +162,20 @@ function renderRegions(context, status) {
  * @param {() => void} showMoreRounds
  */
 function renderRounds(context, { status: { event }, history }, showsChangesOnly, maxCount, showMoreRounds) {
-  const rounds = Object.keys(event.shares_mw)
-    .flatMap((region) =>
+  const rounds = listCellShares(event)
+    .flatMap(({ region, cell }) =>
       history
-        .getRounds(region)
+        .getRounds(cell)
         .filter((round) => !showsChangesOnly || changesDevices(round))
         .slice(-maxCount - 1)
-        .map((round) => ({ region, ...round })),
+        .map((round) => ({ region, cell, ...round })),
     )
     .sort((first, second) => Date.parse(second.time) - Date.parse(first.time));
   const nowMillis = context.getNowMillis();
   return [
     renderTable("Rounds", rounds.slice(0, maxCount), [
       ["Time", (round) => context.getTimeZone(round.region).formatTime(round.time, nowMillis)],
-      ["Region", (round) => round.region],
+      ["Region", (round) => [round.region, event.cell_shares_mw?.[round.region] && html.small(round.cell)]],
       ["Round", (round) => formatNumber(round.round), "number"],
       ["Revision", (round) => formatNumber(round.revision), "number"],
       ["Target (MW)", (round) => formatQuantity(round.target_mw, event.target_mw), "number"],
@@ -186,10 +190,10 @@ function renderRounds(context, { status: { event }, history }, showsChangesOnly,
             ? renderExportButton(
                 context,
                 "CSV",
-                `${event.event_id}-${round.region}-round-${round.round}.csv`,
+                `${event.event_id}-${round.cell}-round-${round.round}.csv`,
                 () =>
                   context.api.readFile(
-                    encodePath`v1/events/${event.event_id}/regions/${round.region}/rounds/${round.round}/devices`,
+                    encodePath`v1/events/${event.event_id}/regions/${round.region}/rounds/${round.round}/devices?cell=${round.cell}`,
                   ),
                 "small",
               )

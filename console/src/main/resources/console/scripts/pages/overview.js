@@ -92,6 +92,8 @@ function renderVerdictTable(context) {
  * @param {Api.ClusterHealthRegion[]} regions
  */
 function renderHealth(context, regions) {
+  const showsCells = context.hasPermission("administer");
+  const rows = regions.flatMap((region) => [region, ...(showsCells ? (region.cells ?? []) : [])]);
   const readyCount = regions.filter((region) => region.state === "ready").length;
   const reachableRegions = regions.filter((region) => region.state !== "unreachable");
   const deviceCount = sumValues(reachableRegions, (region) => region.device_count);
@@ -111,8 +113,8 @@ function renderHealth(context, regions) {
         ["Exempt", formatSum(regions.map((region) => region.exempt_count)), "devices"],
         ["Opted out", formatSum(regions.map((region) => region.opted_out_count)), "devices"],
       ]),
-    renderTable("Regions", regions, [
-      ["Region", (region) => html.strong(region.region)],
+    renderTable("Regions", rows, [
+      ["Region", (region) => (region.cell ? html.small(`Cell ${region.cell}`) : html.strong(region.region))],
       ["State", (region) => renderRegionState(context, region)],
       ["Enrolled", (region) => markIfStale(region, formatNumber(region.device_count)), "number"],
       ["Online", (region) => markIfStale(region, formatNumber(region.online_count)), "number"],
@@ -125,7 +127,10 @@ function renderHealth(context, regions) {
       ["Opted out", (region) => markIfStale(region, formatNumber(region.opted_out_count)), "number"],
       ["Epoch", (region) => formatNumber(region.epoch), "number"],
       ["Time zone", (region) => context.getTimeZone(region.region).id],
-      context.isCenter && ["Local control", (region) => renderRegionLinks(context, region.region)],
+      context.isCenter && [
+        "Local control",
+        (region) => (region.cell ? undefined : renderRegionLinks(context, region.region)),
+      ],
     ]),
   ];
 }

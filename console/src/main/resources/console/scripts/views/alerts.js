@@ -5,6 +5,7 @@ import { findRenewalFailure } from "../core/credentials.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatDuration, formatNames, formatTarget } from "../core/format.js";
 import { hasRequestEnded, isOwnRequest, openApproveDialog, openRejectDialog } from "../dialogs/approval.js";
+import { formatRegions } from "../model/cells.js";
 import { renderButton } from "./components.js";
 
 /** @import { Context, Tone } from "../core/context.js" */
@@ -149,7 +150,10 @@ export function renderRegionLinks(context, region) {
 export function renderFallbackLinks({ session, isCenter }) {
   return [
     session.regions
-      .filter(({ region }) => isCenter || region === session.site)
+      .filter(
+        ({ region, cells = [] }) =>
+          isCenter || region === session.site || cells.some(({ cell }) => cell === session.site),
+      )
       .map(({ region, urls }) => renderSiteLinks(region, urls)),
     renderSiteLinks("center", session.center_urls),
   ];
@@ -184,10 +188,13 @@ function renderRegionAlert(context, region) {
     );
   }
   const isCutOff = region.state === "unreachable";
+  const cutOffCells = region.cells?.filter(({ state }) => state === "unreachable").map(({ cell }) => cell ?? "");
   const contactAge = region.last_contact && formatDuration(context.getNowMillis() - Date.parse(region.last_contact));
   return renderAlert(
     isCutOff || /^needs_rebuild$|_rolled_back$/.test(region.state) ? "critical" : "warning",
-    isCutOff ? `Region ${region.region} is cut off` : `Region ${region.region}: ${formatConstant(region.state)}`,
+    isCutOff
+      ? `Region ${formatRegions([region.region], cutOffCells)} is cut off`
+      : `Region ${region.region}: ${formatConstant(region.state)}`,
     `${isCutOff ? "A cancel from here does not reach it." : (region.detail ?? "")} ${pendingText}`,
     isCutOff && (contactAge ? `Last contact ${contactAge} ago` : "No contact so far"),
     context.isCenter && renderRegionLinks(context, region.region),

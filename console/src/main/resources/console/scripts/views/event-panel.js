@@ -11,6 +11,7 @@ import {
 } from "../core/format.js";
 import { openAmendDialog } from "../dialogs/amend-event.js";
 import { openCancelDialog } from "../dialogs/cancel-events.js";
+import { formatRegions, listCellStatuses } from "../model/cells.js";
 import { getRampInStartMillis } from "../model/event-schedule.js";
 import { sumMarginsMw } from "../model/margin.js";
 import { isDispatching } from "../model/round-history.js";
@@ -80,7 +81,10 @@ export function renderEventPanel(context, resource) {
         renderEventChart(context, liveEvent),
       ),
       status.unreachable_regions.length > 0 &&
-        html.p({ class: "stale-note" }, `These counts lack ${status.unreachable_regions.join(", ")}.`),
+        html.p(
+          { class: "stale-note" },
+          `These counts lack ${formatRegions(status.unreachable_regions, status.unreachable_cells)}.`,
+        ),
       renderCounts(status),
     ],
     renderActions(context, resource, status),
@@ -146,7 +150,8 @@ function renderMeasurement(context, status) {
       label,
       [formatQuantity(status.measured_mw, targetMw), html.small(" MW")],
       [
-        status.measured_mw !== undefined && `± ${formatQuantity(sumMarginsMw(status.regions), targetMw)} (95%)`,
+        status.measured_mw !== undefined &&
+          `± ${formatQuantity(sumMarginsMw(listCellStatuses(status.regions)), targetMw)} (95%)`,
         Boolean(status.estimated_mw) && html.p(`of which ${formatQuantity(status.estimated_mw, targetMw)} estimated`),
         ageMillis !== undefined && html.p(`${formatDuration(ageMillis)} ago`),
         silentFraction > 0 && html.p(`${formatPercent(silentFraction, 1)} silent`),

@@ -59,7 +59,7 @@ public final class Gateway implements AutoCloseable {
         Map<String, NodeList> nodeLists = new ConcurrentHashMap<>();
         context.liveConfig()
                 .addListener(newConfig -> nodeLists.putAll(Maps.toMap(
-                        newConfig.getRegionNames(), region -> BootstrapNodes.createNodeList(newConfig, region))));
+                        newConfig.getCellNames(), region -> BootstrapNodes.createNodeList(newConfig, region))));
         GatewaySettings settings =
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS);
 

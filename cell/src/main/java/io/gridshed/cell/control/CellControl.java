@@ -73,8 +73,9 @@ public final class CellControl implements ControlPlane, AutoCloseable {
                 control,
                 statusReader,
                 context.runtime().getWaiter(),
-                peer -> context.channels().getSiteClient(peer));
-        timeZone = context.config().getRegion(context.node().site()).timeZone();
+                peer -> context.channels().getSiteClient(peer),
+                () -> context.config().getCellMap());
+        timeZone = context.getRegion().timeZone();
         tasks = context.createTaskRunner();
         random = context.runtime().getRandom();
         readingIntervalSeconds = context.config().readingIntervalS();

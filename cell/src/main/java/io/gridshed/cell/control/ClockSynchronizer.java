@@ -1,6 +1,8 @@
 package io.gridshed.cell.control;
 
 import io.gridshed.cellstate.CellState;
+import io.gridshed.client.config.CellMap;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cell.proto.ClockReading;
@@ -19,6 +21,8 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,9 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
 
     /** How long a starting cell waits for other sites to confirm its time, before it serves without them. */
     private static final Duration SITE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** With the center and this cell, so many other regions outvote three sites with wrong clocks. */
+    private static final int MAX_REFERENCE_REGION_COUNT = 5;
 
     private final NodeContext context;
     private final CellClock clock;
@@ -79,8 +86,9 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
             }
         } else {
             // The TLS handshakes of a starting JVM would otherwise make the first samples time out.
-            context.config().nodes().stream()
-                    .filter(node -> node.isVoter() && !node.equals(context.node()))
+            Stream.concat(Stream.of(context.node().site()), listReferenceSites().stream())
+                    .flatMap(site -> context.config().getVoters(site).stream())
+                    .filter(node -> !node.equals(context.node()))
                     .forEach(node -> context.channels().getChannel(node.id()));
         }
     }
@@ -107,7 +115,7 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                 ownReading.getRegionMillis(),
                 computeMedian(cellSamples, ClockReading::getWallMillis, nowNanos),
                 siteTimes,
-                context.config().getSiteNames().size());
+                listReferenceSites().size() + 1);
         firstComparisonNanos = Objects.requireNonNullElse(firstComparisonNanos, nowNanos);
         if (outcome instanceof SiteComparison.Uncontradicted(boolean isConfirmed)) {
             // A contradiction stands while the sites that raised it are silent.
@@ -124,11 +132,31 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
         clock.applyComparison(outcome, state.getLoggedTimeMillis());
     }
 
+    private List<String> listReferenceSites() {
+        return listReferenceSites(context.config().getCellMap(), context.node().site());
+    }
+
+    /**
+     * Returns the center and one cell of each of the next regions, so that a start opens a bounded number of connections. The cells of
+     * a region probably share their time source, so they have one vote, and those of the own region none.
+     */
+    static List<String> listReferenceSites(CellMap cellMap, String ownCell) {
+        List<String> regions = cellMap.listRegions();
+        int regionIndex = regions.indexOf(cellMap.getRegion(ownCell));
+        int cellIndex = cellMap.listCells().indexOf(ownCell);
+        return Stream.concat(
+                        Stream.of(ClusterConfig.CENTER),
+                        IntStream.range(1, regions.size())
+                                .limit(MAX_REFERENCE_REGION_COUNT)
+                                .mapToObj(offset ->
+                                        cellMap.listCells(regions.get((regionIndex + offset) % regions.size())))
+                                .map(cells -> cells.get(cellIndex % cells.size())))
+                .toList();
+    }
+
     /** Omits a site unless a majority of its voters answer, because a minority of its hosts may have wrong clocks. */
     private Map<String, List<CellClock.Sample>> sampleOtherSites() {
-        List<String> otherSites = context.config().getSiteNames().stream()
-                .filter(site -> !site.equals(context.node().site()))
-                .toList();
+        List<String> otherSites = listReferenceSites();
         return otherSites.stream()
                 .gather(Gatherers.mapConcurrent(
                         otherSites.size(),

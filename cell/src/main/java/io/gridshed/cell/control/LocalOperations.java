@@ -8,6 +8,7 @@ import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.cellstate.EventHistory;
 import io.gridshed.cellstate.EventSteps;
 import io.gridshed.client.auth.Role;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemType;
@@ -81,11 +82,18 @@ public final class LocalOperations {
     private final StatusReader statusReader;
     private final TimedWaiter waiter;
     private final LocalEquipmentCheck equipment;
+    private final Supplier<CellMap> getCellMap;
 
     public LocalOperations(String region, ControlLog control, StatusReader statusReader) {
-        this(region, control, statusReader, TimedWaiter.SYSTEM, peer -> {
-            throw new IllegalStateException("No channel leads to region=" + peer);
-        });
+        this(
+                region,
+                control,
+                statusReader,
+                TimedWaiter.SYSTEM,
+                peer -> {
+                    throw new IllegalStateException("No channel leads to region=" + peer);
+                },
+                () -> CellMap.ofSingleCells(List.of(region)));
     }
 
     LocalOperations(
@@ -93,7 +101,9 @@ public final class LocalOperations {
             ControlLog control,
             StatusReader statusReader,
             TimedWaiter waiter,
-            Function<String, SiteCaller> sites) {
+            Function<String, SiteCaller> sites,
+            Supplier<CellMap> getCellMap) {
+        this.getCellMap = getCellMap;
         equipment = new LocalEquipmentCheck(region, statusReader.createEquipmentReleases(), sites);
         this.waiter = waiter;
         this.region = region;
@@ -151,7 +161,7 @@ public final class LocalOperations {
         commitChange(
                 requested, action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
         return createResponse(action, null, null, restriction.getRestrictionId())
-                .withUnreleasedEquipment(equipment.listUnreleasedRegions(restriction.getRestrictionId()));
+                .withUnreleasedEquipment(equipment.listUnreleasedRegions(restriction.getRestrictionId()), getCellMap());
     }
 
     /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */
@@ -250,7 +260,8 @@ public final class LocalOperations {
                 List.of(),
                 List.of(),
                 /* ageMs= */ 0,
-                List.of(status));
+                List.of(status),
+                List.of());
     }
 
     Page<LocalAuditEntry> listActions(PageRequest page, boolean isNewestFirst, Role role) {
@@ -282,6 +293,8 @@ public final class LocalOperations {
                         status.getExemptCount(),
                         status.getOptedOutCount(),
                         0,
+                        List.of(),
+                        /* cell= */ null,
                         List.of())));
     }
 
@@ -449,6 +462,10 @@ public final class LocalOperations {
     }
 
     /** The region knows only its own share, which it reports as the target. */
+    CellMap getCellMap() {
+        return getCellMap.get();
+    }
+
     private EventSummary summarizeEvent(CellEvent event) {
         EventState eventState =
                 RegionViews.getState(event.getSpec(), event.getCancelMillis(), control.getRegionTimeMillis());

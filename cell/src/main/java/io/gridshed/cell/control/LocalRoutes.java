@@ -24,7 +24,7 @@ final class LocalRoutes {
     static List<Route> createRoutes(LocalOperations operations, ZoneId timeZone) {
         return Stream.concat(
                         createOperationRoutes(operations, timeZone).stream(),
-                        RegistryRoutes.createRoutes(operations.createRegistryReader()).stream())
+                        RegistryRoutes.createRoutes(operations.createRegistryReader(), operations::getCellMap).stream())
                 .toList();
     }
 

@@ -15,7 +15,7 @@ final class SiteComparison {
 
     sealed interface Outcome {}
 
-    /** @param isConfirmed whether the center, or a majority of all sites, agrees */
+    /** @param isConfirmed whether the center, or a majority of the sites, agrees */
     record Uncontradicted(boolean isConfirmed) implements Outcome {}
 
     /** More sites agree on {@code timeMillis} than on any other time. */
@@ -28,7 +28,7 @@ final class SiteComparison {
      * @param wallMillis the median of the cell's wall clocks. It counts as a site if it has left {@code regionMillis}, as
      *     it does when the hosts' clocks are repaired.
      * @param siteTimes by site, for the other sites that answered
-     * @param siteCount of the cluster, this cell included
+     * @param siteCount of the sites that were asked, and this cell
      */
     static Outcome compareTimes(long regionMillis, long wallMillis, Map<String, Long> siteTimes, int siteCount) {
         long supporterCount = countAgreeing(List.copyOf(siteTimes.values()), regionMillis);

@@ -109,7 +109,7 @@ public final class CellReadings implements AutoCloseable {
         loads = new LoadHistoryCommitter(
                 control,
                 stateMachine,
-                context.config().getRegion(context.node().site()).timeZone(),
+                context.getRegion().timeZone(),
                 RoundScheduler.readSettings(context).previewInterval().toMillis(),
                 context.timeSource()::getMonotonicNanos);
         context.metrics().gauge("gridshed.meters.disqualified", meters, MeterMonitor::countDisqualifiedDevices);

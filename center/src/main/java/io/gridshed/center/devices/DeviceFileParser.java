@@ -7,6 +7,7 @@ import io.gridshed.center.devices.DeviceRows.Change;
 import io.gridshed.center.imports.SpellingCheck;
 import io.gridshed.center.programs.ProgramNames;
 import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.ColumnMapping;
@@ -20,6 +21,7 @@ import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.device.DeviceTable;
 import io.gridshed.registry.device.Spellings;
+import io.gridshed.registry.device.VendorGroups;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +48,7 @@ public final class DeviceFileParser {
             "meter_max_kw", DeviceRecord.METER_IMPORT_LIMIT_WATTS_FIELD_NUMBER);
 
     private final CsvReader reader;
+    private final CellMap cellMap;
     private final List<String> regions;
     private final Set<String> programs;
     private final DeviceDirectory directory;
@@ -75,7 +78,7 @@ public final class DeviceFileParser {
      * @param isExempt whether an exemption in force covers a device
      */
     record Registry(
-            List<String> regions,
+            CellMap cellMap,
             Set<String> programs,
             List<ConnectorConfig> connectors,
             DeviceDirectory directory,
@@ -103,7 +106,8 @@ public final class DeviceFileParser {
         this.reader = reader;
         rows = new DeviceRows(reader.getMapping());
         programs = registry.programs();
-        regions = registry.regions();
+        cellMap = registry.cellMap();
+        regions = cellMap.listRegions();
         directory = registry.directory();
         initialDeviceCount = registry.initialDeviceCount();
         isExempt = registry.isExempt();
@@ -165,12 +169,19 @@ public final class DeviceFileParser {
         String regionName = region.getChoice(regions, name -> name);
         if (index == DeviceIdTable.NOT_FOUND || index >= initialDeviceCount) {
             rows.newDeviceIds.addId(id, reader.getLineNumber());
-            rows.addRow(
+            addNewDevice(
                     regionName,
-                    parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)),
-                    Change.NEW);
+                    parseAttributes(DeviceRecord.newBuilder().setDeviceId(id).setIsMeterRangeKnown(true)));
         } else {
             parseEnrolledDevice(index, regionName);
+        }
+    }
+
+    private void addNewDevice(String regionName, DeviceRecord device) {
+        if (cellMap.isSplit(regionName)) {
+            rows.addUnplacedRow(regionName, device);
+        } else {
+            rows.addRow(regionName, device, Change.NEW);
         }
     }
 
@@ -179,7 +190,8 @@ public final class DeviceFileParser {
         rows.newDeviceIds.addUnchangedId(deviceId.getText());
         rows.directoryIndexLineNumbers.add(Math.toIntExact(reader.getLineNumber()));
         DeviceRecord enrolled = directory.getRecord(index);
-        String currentRegion = directory.getFinalRegion(index);
+        String cell = directory.getFinalRegion(index);
+        String currentRegion = cellMap.getRegion(cell);
         DeviceRecord device = parseAttributes(enrolled.toBuilder());
         if (!device.equals(enrolled) || currentRegion.isEmpty()) {
             checkRetainedLimits(enrolled, device);
@@ -200,9 +212,16 @@ public final class DeviceFileParser {
             rows.newHomeIds.addId(device.getHomeId(), reader.getLineNumber());
             rows.newSubstations.addId(device.getSubstation(), reader.getLineNumber());
             rows.newFeeders.addId(device.getFeeder(), reader.getLineNumber());
-            rows.addRow(regionName, device, Change.NEW);
+            addNewDevice(regionName, device);
         } else if (currentRegion.equals(regionName)) {
-            rows.addRow(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
+            boolean isUnchanged = device.equals(enrolled);
+            rows.addRow(cell, device, isUnchanged ? Change.UNCHANGED : Change.UPDATED);
+            if (cellMap.isSplit(regionName)
+                    && !isUnchanged
+                    && (!device.getHomeId().equals(enrolled.getHomeId())
+                            || VendorGroups.haveDifferentGroups(enrolled, device))) {
+                rows.regroupedDevicesByCell.put(cell, device);
+            }
         } else {
             throw region.createError("differs from the region of device_id='%s', which is %s; use 'device move'"
                     .formatted(device.getDeviceId(), currentRegion));

@@ -87,8 +87,11 @@ public final class DeviceImporter {
         if (!importPermit.tryAcquire()) {
             throw ProblemType.OVERLOADED.createException("Another import is running on this node");
         }
-        try (var staged = new StagedImport(context.openTemporaryFile(), context::openStagingStream)) {
-            List<String> regions = context.config().getRegionNames();
+        try (var staged =
+                new StagedImport(context.openTemporaryFile(), context::openStagingStream, replica.getCellMap())) {
+            if (replica.getCellMap().hasSplitRegion()) {
+                replica.requireVersion7("A region of several cells");
+            }
             if (replica.readCurrentState(state -> state.getOutbox().countEnrollments()) > MAX_OUTBOX_ITEM_COUNT) {
                 throw ProblemType.REFUSED.createException(
                         "More than " + MAX_OUTBOX_ITEM_COUNT + " batches of devices are undelivered");
@@ -103,7 +106,6 @@ public final class DeviceImporter {
                         .collect(ImmutableSet.toImmutableSet());
                 staged.stageRows(
                         reader,
-                        regions,
                         programs,
                         context.config().connectors(),
                         replica.readState(CenterState::getDirectory),
@@ -132,7 +134,11 @@ public final class DeviceImporter {
         private final StagedImport staged;
         private final ImportLifecycle lifecycle;
         private final FileUpload.Options options;
+        private final Set<String> formerCells = new TreeSet<>();
+
+        /** A view of the cells that must confirm the import. */
         private final Set<String> regions;
+
         private long committedCount;
         private int committedBatchCount;
         private boolean isSuperseded;
@@ -145,7 +151,7 @@ public final class DeviceImporter {
             this.staged = staged;
             this.lifecycle = lifecycle;
             options = lifecycle.upload().getOptions();
-            regions = new TreeSet<>(Sets.union(staged.getRowCountByRegion().keySet(), staged.getReleasingRegions()));
+            regions = Sets.union(staged.getCells(), Sets.union(staged.getReleasingRegions(), formerCells));
         }
 
         /** @param initialSequence the outbox's last sequence before the file was checked */
@@ -161,9 +167,9 @@ public final class DeviceImporter {
                 commitBatches(requestId, attempt);
                 checkConcurrentSpellings(initialSequence);
                 // A former region judges the device's earlier readings by its meter range.
-                regions.addAll(replica.readState(state -> state.getOutbox().findPendingRegions(requestId)));
+                formerCells.addAll(replica.readState(state -> state.getOutbox().findPendingRegions(requestId)));
                 // An unchanged row adds no item, but the item of the import that changed it may be undelivered.
-                regions.addAll(replica.readState(
+                formerCells.addAll(replica.readState(
                         state -> state.getOutbox().findOutdatedFormerRegions(staged.getKnownDevices())));
                 // The adoptions, which carry the imported rows, enter the outbox only after the releases.
                 long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
@@ -172,7 +178,7 @@ public final class DeviceImporter {
                         state -> state.getOutbox().computeBacklog(staged.getReleasingRegions(), lastSequence) == 0);
                 completion = lifecycle.createCompletion(
                         createReport(null, null, 0),
-                        regions,
+                        new TreeSet<>(regions),
                         RoaringBitmap.or(
                                 staged.getKnownDevices(), RoaringBitmap.bitmapOfRange(firstNewIndex, countDevices())));
                 // An import that has skipped rows stays incomplete, so that it can be repeated under its key.
@@ -210,7 +216,7 @@ public final class DeviceImporter {
                         .setRequestId(requestId)
                         .setAttempt(attempt)
                         .setMinKeyGeneration(keyDeriver.getMinNewGeneration(context.config()
-                                .getRegionIndex(batch.get().content().getRegion())));
+                                .getCellIndex(batch.get().content().getRegion())));
                 inFlight.addLast(new Append(
                         content.getRegion(),
                         batch.get().deviceCount(),
@@ -270,9 +276,10 @@ public final class DeviceImporter {
                     committedCount,
                     state.getOutbox().countChanges(regions, lastSequence),
                     staged.getRowCountByRegion(),
-                    regions.stream()
-                            .filter(region -> state.getOutbox().countChanges(List.of(region), lastSequence) > 0)
-                            .toList(),
+                    replica.getCellMap()
+                            .listRegions(regions.stream()
+                                    .filter(region -> state.getOutbox().countChanges(List.of(region), lastSequence) > 0)
+                                    .toList()),
                     staged.getIgnoredColumns()));
         }
     }

@@ -1,5 +1,7 @@
 package io.gridshed.center.devices;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.center.imports.SpellingCheck;
 import io.gridshed.files.csv.ColumnMapping;
 import io.gridshed.files.format.InvalidInputException;
@@ -26,13 +28,26 @@ final class DeviceRows {
         SKIPPED
     }
 
-    /** The rows of one region. */
-    static final class RegionRows {
+    /** The rows of one cell, or the new ones of a region that has several. */
+    static final class RowGroup {
         final List<PackedRecords.Encoder> changedRecords = new ArrayList<>();
         int rowCount;
+
+        void addRecord(DeviceRecord device) {
+            if (changedRecords.isEmpty() || changedRecords.getLast().getRecordCount() == MAX_PACKED_RECORD_COUNT) {
+                changedRecords.add(new PackedRecords.Encoder());
+            }
+            changedRecords.getLast().addRecord(device);
+        }
     }
 
-    final Map<String, RegionRows> rowsByRegion = new HashMap<>();
+    final Map<String, RowGroup> rowsByCell = new HashMap<>();
+    final Map<String, RowGroup> unplacedRowsByRegion = new HashMap<>();
+    final ListMultimap<String, DeviceRecord> unplacedDevicesByRegion = ArrayListMultimap.create();
+
+    /** The enrolled devices of regions with several cells that get another home or vendor's group. */
+    final ListMultimap<String, DeviceRecord> regroupedDevicesByCell = ArrayListMultimap.create();
+
     final int[] rowCountByChange = new int[Change.values().length];
 
     /** The regions that have yet to release a device of these rows, and may command it until then. */
@@ -60,17 +75,20 @@ final class DeviceRows {
         newFeeders = new SpellingCheck.Batch(mapping.getIdentifierRule("feeder"));
     }
 
-    void addRow(String region, DeviceRecord device, Change change) {
-        RegionRows rows = rowsByRegion.computeIfAbsent(region, _ -> new RegionRows());
-        rows.rowCount++;
+    void addRow(String cell, DeviceRecord device, Change change) {
+        addRow(rowsByCell.computeIfAbsent(cell, _ -> new RowGroup()), device, change);
+    }
 
+    void addUnplacedRow(String region, DeviceRecord device) {
+        addRow(unplacedRowsByRegion.computeIfAbsent(region, _ -> new RowGroup()), device, Change.NEW);
+        unplacedDevicesByRegion.put(region, device);
+    }
+
+    private void addRow(RowGroup rows, DeviceRecord device, Change change) {
+        rows.rowCount++;
         rowCountByChange[change.ordinal()]++;
         if (change != Change.UNCHANGED) {
-            if (rows.changedRecords.isEmpty()
-                    || rows.changedRecords.getLast().getRecordCount() == MAX_PACKED_RECORD_COUNT) {
-                rows.changedRecords.add(new PackedRecords.Encoder());
-            }
-            rows.changedRecords.getLast().addRecord(device);
+            rows.addRecord(device);
         }
     }
 }

@@ -11,6 +11,7 @@ import io.gridshed.center.requests.Caller;
 import io.gridshed.center.requests.RequestRunner;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.http.ProblemType;
@@ -23,6 +24,7 @@ import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.files.csv.CsvWriter;
 import io.gridshed.proto.center.Decision;
+import io.gridshed.proto.center.OperatorRequest;
 import io.gridshed.proto.center.RotateKeys;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.credential.Secret;
@@ -41,10 +43,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Moves and removes devices, and manages their keys. */
 public final class DeviceService {
@@ -70,40 +74,51 @@ public final class DeviceService {
         getConfig.get().getRegion(request.destinationRegion());
         return request.deviceIds().isEmpty()
                 ? awaitParts(caller, new LabelledMove(replica, caller, request).commitParts())
-                : releaseDevices(caller, "move_devices", request, request.deviceIds(), request.destinationRegion());
+                : releaseDevices(caller, "move_devices", request, operation -> {
+                    RoaringBitmap devices =
+                            replica.readCurrentState(CenterState::getDirectory).findDevices(request.deviceIds());
+                    new MovePlanner(replica, request.destinationRegion(), devices)
+                            .setMove(operation, request.deviceIds());
+                });
     }
 
     private OperationResponse awaitParts(Caller caller, List<Decision> parts) {
         long deadlineNanos = replica.getTimeSource().getMonotonicNanos()
                 + settings.exemptionTimeout().toNanos();
-        Set<String> effectiveRegions = new TreeSet<>();
-        Set<String> pendingRegions = new TreeSet<>();
+        CellMap cellMap = replica.getCellMap();
+        Set<String> effectiveCells = new TreeSet<>();
+        Set<String> pendingCells = new TreeSet<>();
         NavigableSet<Instant> effectiveTimes = new TreeSet<>();
         for (Decision part : parts) {
             OperationResponse response = awaitRelease(
                     part,
                     Duration.ofNanos(
                             Math.max(0, deadlineNanos - replica.getTimeSource().getMonotonicNanos())));
-            effectiveRegions.addAll(response.effectiveRegions());
-            pendingRegions.addAll(response.pendingRegions());
+            effectiveCells.addAll(response.listEffectiveCells(cellMap));
+            pendingCells.addAll(response.listPendingCells(cellMap));
             Optional.ofNullable(response.effectiveAt()).ifPresent(effectiveTimes::add);
         }
-        effectiveRegions.removeAll(pendingRegions);
-        boolean isPending = !pendingRegions.isEmpty();
-        var response = new OperationResponse(
-                isPending ? Outcome.PENDING : Outcome.ACKNOWLEDGED,
-                caller.requestId(),
-                isPending ? "The move continues; repeat the request to check." : null,
-                null,
-                null,
-                List.copyOf(effectiveRegions),
-                List.copyOf(pendingRegions),
-                List.of());
+        effectiveCells.removeAll(pendingCells);
+        boolean isPending = !pendingCells.isEmpty();
+        OperationResponse response = new OperationResponse(
+                        isPending ? Outcome.PENDING : Outcome.ACKNOWLEDGED,
+                        caller.requestId(),
+                        isPending ? "The move continues; repeat the request to check." : null,
+                        null,
+                        null,
+                        List.copyOf(effectiveCells),
+                        List.copyOf(pendingCells),
+                        List.of())
+                .groupByRegion(cellMap);
         return isPending || effectiveTimes.isEmpty() ? response : response.withEffectiveAt(effectiveTimes.last());
     }
 
     public OperationResponse removeDevices(Caller caller, DeviceListRequest request) {
-        return releaseDevices(caller, "remove_devices", request, request.deviceIds(), "");
+        return releaseDevices(
+                caller,
+                "remove_devices",
+                request,
+                operation -> operation.getReleaseDevicesBuilder().addAllDeviceIds(request.deviceIds()));
     }
 
     /** Revokes the devices' keys. They cannot connect until their new credentials are installed. */
@@ -129,7 +144,7 @@ public final class DeviceService {
                 .addAllRegions(
                         minGeneration < deriver.getSharedGenerationCount()
                                 ? List.of()
-                                : getConfig.get().getRegionNames())
+                                : getConfig.get().getCellNames())
                 .build();
     }
 
@@ -181,10 +196,12 @@ public final class DeviceService {
                 request,
                 operation -> operation.addAllSubjectDeviceIds(requireNonNullElse(deviceIds, List.of())));
         Map<String, String> bootstrapNodes = Maps.toMap(
-                getConfig.get().getRegionNames(),
+                getConfig.get().getCellNames(),
                 region -> BootstrapNodes.createNodeList(getConfig.get(), region).toString());
         Table<String, String, Function<String, NodeList>> relaySelectors = createRelaySelectors();
-        var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
+        CellMap cellMap = getConfig.get().getCellMap();
+        List<String> columns = List.of("device_id", "key", "bootstrap_nodes", "region", "cell");
+        var writer = new CsvWriter(output, cellMap.hasSplitRegion() ? columns : columns.subList(0, columns.size() - 1));
         for (int index : indexes) {
             String finalRegion = directory.getFinalRegion(index);
             // A restore of the center can lose a pending move. If it completes, its source redirects the device.
@@ -192,7 +209,7 @@ public final class DeviceService {
             String nodes = bootstrapNodes.get(region);
             if (nodes != null
                     && !finalRegion.isEmpty()
-                    && (selectedRegion == null || selectedRegion.equals(finalRegion))) {
+                    && (selectedRegion == null || selectedRegion.equals(cellMap.getRegion(finalRegion)))) {
                 String deviceId = directory.getDeviceId(index);
                 byte[] key = deriver.deriveKey(deviceId, directory.getKeyGeneration(index));
                 Function<String, NodeList> selectRelays = relaySelectors.isEmpty()
@@ -204,8 +221,8 @@ public final class DeviceService {
                                 selectRelays == null
                                         ? nodes
                                         : selectRelays.apply(deviceId).toString())
-                        .addText(region)
-                        .endRow();
+                        .addText(cellMap.getRegion(region));
+                (cellMap.hasSplitRegion() ? writer.addText(region) : writer).endRow();
             }
         }
         writer.close();
@@ -227,16 +244,8 @@ public final class DeviceService {
     }
 
     private OperationResponse releaseDevices(
-            Caller caller, String action, Object request, List<String> deviceIds, String destination) {
-        Decision decision = runner.commitRequest(
-                caller,
-                action,
-                request,
-                operation -> operation
-                        .getReleaseDevicesBuilder()
-                        .addAllDeviceIds(deviceIds)
-                        .setDestinationRegion(destination));
-        return awaitRelease(decision, settings.exemptionTimeout());
+            Caller caller, String action, Object request, Consumer<OperatorRequest.Builder> setOperation) {
+        return awaitRelease(runner.commitRequest(caller, action, request, setOperation), settings.exemptionTimeout());
     }
 
     private OperationResponse awaitRelease(Decision decision, Duration timeout) {

@@ -13,6 +13,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.topology.ConnectorService;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.proto.cell.Restriction;
 import io.gridshed.registry.device.VendorGroups;
@@ -37,7 +38,9 @@ public record EquipmentCheck(ConnectorService connectors) {
     /** Returns {@code response} with each region pending that owes a release to equipment of its exemption. */
     public OperationResponse checkExemption(OperationResponse response, String eventId) {
         RoaringBitmap equipment = findEquipment(requireNonNull(response.exemptionId()));
-        return response.withUnreleasedEquipment(listUnreleasedRegions(equipment, eventId, response.pendingRegions()));
+        CellMap cellMap = getReplica().getCellMap();
+        List<String> pendingCells = response.listPendingCells(cellMap);
+        return response.withUnreleasedEquipment(listUnreleasedRegions(equipment, eventId, pendingCells), cellMap);
     }
 
     /** Returns those of {@code devices} that are equipment, and that a restriction for all events covers. */

@@ -35,9 +35,14 @@ record LabelledMove(CenterReplica replica, Caller caller, MoveRequest request) {
         runner.commitRequest(caller, ACTION, request, operation -> decideMove(directory, operation));
         boolean isClosed = findDecision(createCaller("end")).isPresent();
         RoaringBitmap devices = isClosed ? new RoaringBitmap() : findDevices();
+        var planner = new MovePlanner(replica, request.destinationRegion(), devices);
         List<Decision> parts = new ArrayList<>();
         for (long startIndex = 0; startIndex < directory.getDeviceCount(); startIndex += Checks.MAX_ID_COUNT) {
-            commitPart(directory, startIndex, devices.selectRange(startIndex, startIndex + Checks.MAX_ID_COUNT))
+            commitPart(
+                            directory,
+                            planner,
+                            startIndex,
+                            devices.selectRange(startIndex, startIndex + Checks.MAX_ID_COUNT))
                     .ifPresent(parts::add);
         }
         runner.commitRequest(createCaller("end"), ACTION, request, operation -> operation.setIsRepeatable(true));
@@ -53,7 +58,8 @@ record LabelledMove(CenterReplica replica, Caller caller, MoveRequest request) {
                         operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, detail)));
     }
 
-    private Optional<Decision> commitPart(DeviceDirectory directory, long startIndex, RoaringBitmap devices) {
+    private Optional<Decision> commitPart(
+            DeviceDirectory directory, MovePlanner planner, long startIndex, RoaringBitmap devices) {
         // Up to release 44df8a5a a range had this one key, and its refusal was reported as that of the whole move.
         Caller part = createCaller(Long.toString(startIndex));
         if (findDecision(part).isPresent()) {
@@ -73,14 +79,7 @@ record LabelledMove(CenterReplica replica, Caller caller, MoveRequest request) {
         }
         try {
             return Optional.of(new RequestRunner(replica)
-                    .commitRequest(
-                            part,
-                            ACTION,
-                            request,
-                            operation -> operation
-                                    .getReleaseDevicesBuilder()
-                                    .addAllDeviceIds(deviceIds)
-                                    .setDestinationRegion(request.destinationRegion())));
+                    .commitRequest(part, ACTION, request, operation -> planner.setMove(operation, deviceIds)));
         } catch (ProblemException e) {
             if (findDecision(part).filter(Decision::hasRefusal).isEmpty()) {
                 throw e;

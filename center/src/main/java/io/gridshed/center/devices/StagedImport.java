@@ -1,8 +1,12 @@
 package io.gridshed.center.devices;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import io.gridshed.center.imports.ConcurrentSpellingCheck;
 import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.csv.ParallelCsvParser;
@@ -36,16 +40,21 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A device file that has been checked whole, as batches in a temporary file that vanishes with the process. */
 final class StagedImport implements Closeable {
-    /** A valid record is packed in at most 360 bytes, so a batch is below the limit of a log entry. */
-    private static final int MAX_BATCH_DEVICE_COUNT = 8000;
 
     private static final long MAX_ROW_COUNT = 60_000_000;
 
     private final SeekableByteChannel file;
     private final OutputStream output;
     private final long maxIdentifierBytes;
-    private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
-    private final Deque<Integer> batchDeviceCounts = new ArrayDeque<>();
+    private final CellMap cellMap;
+    private final Deque<StoredBatch> storedBatches = new ArrayDeque<>();
+    private final Deque<BatchCollector.Batch> readyBatches = new ArrayDeque<>();
+    private final BatchCollector cellBatches = new BatchCollector(batch -> writeBatch(batch, /* isPlaced= */ true));
+    private final BatchCollector unplacedBatches =
+            new BatchCollector(batch -> writeBatch(batch, /* isPlaced= */ false));
+    private final BatchCollector placedBatches = new BatchCollector(readyBatches::add);
+    private final Map<String, CellPlacement> placementsByRegion = new TreeMap<>();
+    private final Set<String> cells = new TreeSet<>();
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
     private final Set<String> releasingRegions = new TreeSet<>();
@@ -55,28 +64,24 @@ final class StagedImport implements Closeable {
     private List<String> ignoredColumns = List.of();
     private List<ConcurrentSpellingCheck> concurrentChecks = List.of();
 
-    record Batch(DeviceBatch content, int deviceCount) {}
-
-    private final class PartialBatch {
-        final DeviceBatch.Builder content;
-        int deviceCount;
-
-        PartialBatch(String region) {
-            content = DeviceBatch.newBuilder().setRegion(region).addAllRetainedFields(retainedFields);
-        }
-    }
+    /** @param isPlaced false if the batch names a region of several cells */
+    private record StoredBatch(int deviceCount, boolean isPlaced) {}
 
     /**
      * @param file empty; this object closes it
      * @param openOutput returns the stream that writes {@code file}
      */
-    StagedImport(SeekableByteChannel file, Function<SeekableByteChannel, OutputStream> openOutput) {
-        this(file, openOutput, Runtime.getRuntime().maxMemory() / 2);
+    StagedImport(SeekableByteChannel file, Function<SeekableByteChannel, OutputStream> openOutput, CellMap cellMap) {
+        this(file, openOutput, cellMap, Runtime.getRuntime().maxMemory() / 2);
     }
 
     /** @param maxIdentifierBytes the heap that the check of the file's identifiers may take */
     StagedImport(
-            SeekableByteChannel file, Function<SeekableByteChannel, OutputStream> openOutput, long maxIdentifierBytes) {
+            SeekableByteChannel file,
+            Function<SeekableByteChannel, OutputStream> openOutput,
+            CellMap cellMap,
+            long maxIdentifierBytes) {
+        this.cellMap = cellMap;
         this.file = file;
         output = openOutput.apply(file);
         this.maxIdentifierBytes = maxIdentifierBytes;
@@ -85,7 +90,6 @@ final class StagedImport implements Closeable {
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
     void stageRows(
             CsvReader reader,
-            List<String> regions,
             Set<String> programs,
             List<ConnectorConfig> connectors,
             DeviceDirectory directory,
@@ -93,7 +97,7 @@ final class StagedImport implements Closeable {
             throws IOException {
         Supplier<Predicate<DeviceRecord>> isExempt = Suppliers.memoize(() -> indexExemptions(restrictions.get()));
         var registry = new DeviceFileParser.Registry(
-                regions,
+                cellMap,
                 programs,
                 connectors,
                 directory,
@@ -108,13 +112,17 @@ final class StagedImport implements Closeable {
             if (rows.defect != null) {
                 throw rows.defect;
             }
-            addRows(rows);
+            addRows(rows, directory);
             unknownColumns.addAll(rows.unknownColumns);
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
-            if (identifiers.getHeapBytes() > maxIdentifierBytes) {
+            if (identifiers.getHeapBytes()
+                            + placementsByRegion.values().stream()
+                                    .mapToLong(CellPlacement::getHeapBytes)
+                                    .sum()
+                    > maxIdentifierBytes) {
                 throw reader.createError(
                         rows.lastLineNumber,
                         "the new identifiers up to this line need more than %d bytes of this node's heap; split the file"
@@ -126,9 +134,10 @@ final class StagedImport implements Closeable {
         }
         concurrentChecks = identifiers.checkRegistry(restrictions.get());
         EligibilityColumns.checkUnknownColumns(reader, unknownColumns);
-        for (PartialBatch batch : partialBatches.values()) {
-            writeBatch(batch);
-        }
+        cellBatches.flushBatches();
+        unplacedBatches.flushBatches();
+        placementsByRegion.values().forEach(CellPlacement::assignCells);
+
         file.position(0);
     }
 
@@ -144,9 +153,54 @@ final class StagedImport implements Closeable {
         return device -> deviceIds.contains(device.getDeviceId()) || homeIds.contains(device.getHomeId());
     }
 
-    Optional<Batch> readNextBatch() throws IOException {
-        return Optional.ofNullable(DeviceBatch.parseDelimitedFrom(Channels.newInputStream(file)))
-                .map(content -> new Batch(content, batchDeviceCounts.removeFirst()));
+    /** Returns the next batch, whose region is a cell. */
+    Optional<BatchCollector.Batch> readNextBatch() throws IOException {
+        while (readyBatches.isEmpty() && !storedBatches.isEmpty()) {
+            StoredBatch stored = storedBatches.removeFirst();
+            DeviceBatch content = DeviceBatch.parseDelimitedFrom(Channels.newInputStream(file));
+            if (stored.isPlaced()) {
+                readyBatches.add(new BatchCollector.Batch(content, stored.deviceCount()));
+            } else {
+                placeDevices(content);
+            }
+        }
+        if (readyBatches.isEmpty()) {
+            placedBatches.flushBatches();
+        }
+        return Optional.ofNullable(readyBatches.poll()).map(this::completeBatch);
+    }
+
+    private void placeDevices(DeviceBatch unplaced) throws IOException {
+        CellPlacement placement = requireNonNull(placementsByRegion.get(unplaced.getRegion()));
+        Map<String, DeviceRows.RowGroup> rowsByCell = new TreeMap<>();
+        for (ByteString packed : unplaced.getPackedDevicesList()) {
+            for (DeviceRecord device : PackedRecords.decodeRecords(packed)) {
+                rowsByCell
+                        .computeIfAbsent(placement.findCell(device), _ -> new DeviceRows.RowGroup())
+                        .addRecord(device);
+            }
+        }
+        for (var rows : rowsByCell.entrySet()) {
+            cells.add(rows.getKey());
+            placedBatches.addRows(rows.getKey(), rows.getValue());
+        }
+    }
+
+    private BatchCollector.Batch completeBatch(BatchCollector.Batch batch) {
+        String cell = batch.content().getRegion();
+        return new BatchCollector.Batch(
+                batch.content().toBuilder()
+                        .addAllRetainedFields(retainedFields)
+                        .addAllSiblingCells(cellMap.listCells(cellMap.getRegion(cell)).stream()
+                                .filter(other -> !other.equals(cell))
+                                .toList())
+                        .build(),
+                batch.deviceCount());
+    }
+
+    /** Returns a view of the cells that have a device of the file, which grows until the last batch is read. */
+    Set<String> getCells() {
+        return cells;
     }
 
     long getRowCount() {
@@ -183,31 +237,31 @@ final class StagedImport implements Closeable {
         file.close();
     }
 
-    private void addRows(DeviceRows rows) throws IOException {
+    private void addRows(DeviceRows rows, DeviceDirectory directory) throws IOException {
         releasingRegions.addAll(rows.releasingRegions);
         knownDevices.addN(rows.directoryIndexes.elements(), 0, rows.directoryIndexes.size());
         Arrays.setAll(rowCountByChange, change -> rowCountByChange[change] + rows.rowCountByChange[change]);
-        for (var regionRows : rows.rowsByRegion.entrySet()) {
-            rowCountByRegion.merge(regionRows.getKey(), (long) regionRows.getValue().rowCount, Long::sum);
-            for (PackedRecords.Encoder records : regionRows.getValue().changedRecords) {
-                addRecords(regionRows.getKey(), records);
-            }
+        for (var group : rows.rowsByCell.entrySet()) {
+            cells.add(group.getKey());
+            rowCountByRegion.merge(cellMap.getRegion(group.getKey()), (long) group.getValue().rowCount, Long::sum);
+            cellBatches.addRows(group.getKey(), group.getValue());
+        }
+        rows.regroupedDevicesByCell.forEach((cell, device) ->
+                getPlacement(cellMap.getRegion(cell), directory).addUpdatedDevice(device, cell));
+        for (var group : rows.unplacedRowsByRegion.entrySet()) {
+            String region = group.getKey();
+            rowCountByRegion.merge(region, (long) group.getValue().rowCount, Long::sum);
+            rows.unplacedDevicesByRegion.get(region).forEach(getPlacement(region, directory)::addDevice);
+            unplacedBatches.addRows(region, group.getValue());
         }
     }
 
-    private void addRecords(String region, PackedRecords.Encoder records) throws IOException {
-        PartialBatch batch = partialBatches.computeIfAbsent(region, PartialBatch::new);
-        if (batch.deviceCount + records.getRecordCount() > MAX_BATCH_DEVICE_COUNT) {
-            writeBatch(batch);
-        }
-        batch.content.addPackedDevices(records.toByteString());
-        batch.deviceCount += records.getRecordCount();
+    private CellPlacement getPlacement(String region, DeviceDirectory directory) {
+        return placementsByRegion.computeIfAbsent(region, _ -> new CellPlacement(directory, cellMap.listCells(region)));
     }
 
-    private void writeBatch(PartialBatch batch) throws IOException {
-        batch.content.build().writeDelimitedTo(output);
-        batchDeviceCounts.add(batch.deviceCount);
-        batch.content.clearPackedDevices();
-        batch.deviceCount = 0;
+    private void writeBatch(BatchCollector.Batch batch, boolean isPlaced) throws IOException {
+        batch.content().writeDelimitedTo(output);
+        storedBatches.add(new StoredBatch(batch.deviceCount(), isPlaced));
     }
 }

@@ -21,6 +21,7 @@ import io.gridshed.proto.center.OperatorRequest;
 import io.gridshed.proto.center.Refusal;
 import io.gridshed.proto.center.Share;
 import io.gridshed.server.registry.RegionViews;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
             capacity = findPlannedCapacity(status, peakMw);
         }
         return new AmendPreview(
-                EventViews.summarizeEvent(clearEarlierHardEnds(amended, status), nowMillis),
+                EventViews.summarizeEvent(clearEarlierHardEnds(amended, status), replica.getCellMap(), nowMillis),
                 CommandedLoad.resolveLimitPercent(amended.getCommandLimitPercent()),
                 capacity.map(Capacity::megawatts).orElse(null),
                 capacity.filter(Capacity::isPlanned).isPresent(),
@@ -83,18 +84,18 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
                         amend.getIsScopeNarrowed(),
                         thresholdWatts,
                         replica.getEarliestEpochMillis())))
-                .filter(deferred -> status.unreachableRegions().stream()
+                .filter(deferred -> listUnreachableCells(status).stream()
                         .map(region -> deferred.getSharesOrDefault(region, Share.getDefaultInstance()))
                         .anyMatch(DeferredIncreases::isDecreaseUnconfirmed))
                 .orElse(amended);
     }
 
     /** A region follows the hard end of an earlier revision only until the amend reaches it. */
-    private static EventRecord clearEarlierHardEnds(EventRecord amended, EventStatus status) {
+    private EventRecord clearEarlierHardEnds(EventRecord amended, EventStatus status) {
         return amended.toBuilder()
                 .putAllShares(Maps.transformEntries(
                         amended.getSharesMap(),
-                        (region, share) -> status.unreachableRegions().contains(region) || EventTable.isClosed(share)
+                        (region, share) -> listUnreachableCells(status).contains(region) || EventTable.isClosed(share)
                                 ? share
                                 : share.toBuilder().clearHardEndMillis().build()))
                 .build();
@@ -114,5 +115,9 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
                     isScalable ? Long.valueOf(Math.round(homeCount * factor)) : null,
                     /* isPlanned= */ true);
         });
+    }
+
+    private List<String> listUnreachableCells(EventStatus status) {
+        return replica.getCellMap().listNamedCells(status.unreachableRegions(), status.unreachableCells());
     }
 }

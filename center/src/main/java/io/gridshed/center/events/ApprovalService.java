@@ -184,9 +184,9 @@ public record ApprovalService(CenterReplica replica, EventService events) {
                 held.getIsAmend() ? null : parseRequest(held, EventRequest.class),
                 held.getIsAmend() ? parseRequest(held, AmendRequest.class) : null,
                 Strings.emptyToNull(held.getOverrideReason()),
-                proposed.map(event -> EventViews.summarizeEvent(event, nowMillis))
+                proposed.map(event -> EventViews.summarizeEvent(event, replica.getCellMap(), nowMillis))
                         .orElse(null),
-                current.map(event -> EventViews.summarizeEvent(event, nowMillis))
+                current.map(event -> EventViews.summarizeEvent(event, replica.getCellMap(), nowMillis))
                         .orElse(null),
                 held.getOverrideReason().isEmpty()
                         ? null

@@ -15,13 +15,14 @@ import io.gridshed.center.reconciliation.RampShareRebalancer;
 import io.gridshed.center.requests.RequestRunner;
 import io.gridshed.centerstate.CellShares;
 import io.gridshed.centerstate.CenterState;
-import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.centerstate.EventAmendment;
 import io.gridshed.centerstate.EventGuards;
 import io.gridshed.centerstate.EventSchedules;
 import io.gridshed.centerstate.EventTable;
 import io.gridshed.client.auth.Role;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.RegionConfig;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.EventPreview;
@@ -48,8 +49,6 @@ import io.gridshed.proto.center.Refusal;
 import io.gridshed.proto.center.Share;
 import io.gridshed.proto.dispatch.CapacityQuote;
 import io.gridshed.proto.plan.EventPlan;
-import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.registry.device.DeviceField;
 import io.gridshed.server.log.LoggedTopology;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
@@ -64,7 +63,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +81,7 @@ public final class EventQuoter {
     private final HomeSizeCache homeSizes;
     private final ReturnQuoter returns;
     private final FeederLimitSplitter feederLimits;
-
-    /** The regions that hold devices in an event's scope or, if there are none, the reason. */
-    private record ScopeResolution(Set<String> regions, Optional<String> error) {}
+    private final ScopeResolver scopes;
 
     public EventQuoter(
             Supplier<ClusterConfig> getConfig, CenterSettings settings, CenterReplica replica, CellLinks links) {
@@ -94,6 +90,7 @@ public final class EventQuoter {
         this.replica = replica;
         this.links = links;
         feederLimits = new FeederLimitSplitter(replica);
+        scopes = new ScopeResolver(replica);
         returns = new ReturnQuoter(
                 links,
                 getConfig.get().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT),
@@ -130,12 +127,12 @@ public final class EventQuoter {
 
     /** Adds the quotes for {@code scope} to the amend in {@code operation}, unless the event has that scope. A wrong scope makes it a refusal. */
     public void prepareScopeChange(EventRecord current, Scope scope, OperatorRequest.Builder operation) {
-        if (setScope(current.toBuilder(), scope).build().equals(current)) {
+        if (scopes.setScope(current.toBuilder(), scope).build().equals(current)) {
             return;
         }
         long nowMillis = replica.getEpochMillis();
-        EventRecord.Builder draft =
-                setScope(EventAmendment.previewAmend(current, operation.getAmendEvent(), nowMillis).toBuilder(), scope);
+        EventRecord.Builder draft = scopes.setScope(
+                EventAmendment.previewAmend(current, operation.getAmendEvent(), nowMillis).toBuilder(), scope);
         draft.setStartMillis(Math.max(nowMillis, draft.getStartMillis()))
                 .setEndMillis(Math.max(draft.getStartMillis() + 1, draft.getEndMillis()))
                 .clearLeftOutRegions()
@@ -236,28 +233,33 @@ public final class EventQuoter {
     /** Returns the quotes of the regions in the scope of {@code draft}, or makes {@code operation} a refusal. */
     private Optional<CellLinks.Answers<CapacityQuote>> quoteDraft(
             EventRecord draft, @Nullable List<String> expectedRegions, OperatorRequest.Builder operation) {
-        ScopeResolution scope = resolveScope(draft);
+        ScopeResolver.Resolution scope = scopes.resolveScope(draft);
         if (scope.error().isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(
                     Refusal.Reason.REASON_CONFLICT, scope.error().get()));
             return Optional.empty();
         }
-        CellLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
+        CellLinks.Answers<CapacityQuote> quotes = scopes.omitUnconcernedCells(draft, fetchQuotes(draft, scope.cells()));
+        CellMap cellMap = replica.getCellMap();
         // Overload never causes a refusal, which would be final for the key.
-        boolean requiresEveryRegion =
-                quotes.byRegion().isEmpty() || draft.getNamedRegionsCount() > 0 || hasLabels(draft.getScope());
+        boolean requiresEveryRegion = quotes.byRegion().isEmpty() || ScopeResolver.requiresEveryCell(draft);
         if (quotes.overloadedRegions().stream()
-                .anyMatch(region ->
-                        requiresEveryRegion || (expectedRegions != null && expectedRegions.contains(region)))) {
-            throw ProblemType.UNAVAILABLE.createException("regions=" + quotes.overloadedRegions()
+                .anyMatch(cell -> requiresEveryRegion
+                        || (expectedRegions != null && expectedRegions.contains(cellMap.getRegion(cell))))) {
+            throw ProblemType.UNAVAILABLE.createException(cellMap.describeCells(quotes.overloadedRegions())
                     + " are reachable, but too busy to quote. Repeat the request.");
         }
-        if (expectedRegions != null
-                && !Set.copyOf(expectedRegions).equals(quotes.byRegion().keySet())) {
+        List<String> wholeRegions = cellMap.listRegionsExcept(quotes.byRegion().keySet(), quotes.unreachableRegions());
+        if (expectedRegions != null && !Set.copyOf(expectedRegions).equals(Set.copyOf(wholeRegions))) {
             operation.setRefusal(RequestRunner.createRefusal(
                     Refusal.Reason.REASON_CONFLICT,
-                    "The event would run in regions=%s, not in expected_regions=%s."
-                            .formatted(new TreeSet<>(quotes.byRegion().keySet()), expectedRegions)));
+                    "The event would run in regions=%s, not in expected_regions=%s.%s"
+                            .formatted(
+                                    quotes.byRegion().keySet(),
+                                    expectedRegions,
+                                    quotes.unreachableRegions().isEmpty()
+                                            ? ""
+                                            : " It would leave out regions=" + quotes.unreachableRegions() + ".")));
             return Optional.empty();
         }
         return Optional.of(quotes);
@@ -268,7 +270,7 @@ public final class EventQuoter {
                 .setEvent(addQuotes(draft, quotes))
                 .putAllCapacityWatts(CellShares.computeShareWeights(draft.getTargetWatts(), quotes.byRegion()))
                 .addAllUnreachableRegions(quotes.unreachableRegions())
-                .setRequiresEveryRegion(hasLabels(draft.getScope()));
+                .setRequiresEveryRegion(ScopeResolver.hasLabels(draft.getScope()));
     }
 
     /** Returns when {@code request} asks for the first shed, or null for now. */
@@ -285,13 +287,14 @@ public final class EventQuoter {
 
     EventPreview previewEvent(EventRequest request) {
         EventRecord draft = createDraft(request, "preview");
-        ScopeResolution scope = resolveScope(draft);
+        ScopeResolver.Resolution scope = scopes.resolveScope(draft);
         scope.error()
                 .or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()))
                 .ifPresent(error -> {
                     throw new InvalidInputException(error);
                 });
-        CellLinks.Answers<CapacityQuote> quotes = fetchPreviewQuotes(draft, scope.regions());
+        CellLinks.Answers<CapacityQuote> quotes =
+                scopes.omitUnconcernedCells(draft, fetchPreviewQuotes(draft, scope.cells()));
         Map<String, Long> shares = ReturnQuoter.splitTarget(draft, quotes.byRegion());
         var previews = new ReturnQuoter(links, returns.dispatch(), /* isPreview= */ true);
         EventRecord event = previews.chooseWindow(
@@ -307,10 +310,14 @@ public final class EventQuoter {
                             .getRefusal()
                             .getDetail());
         }
-        List<EventPreview.Region> regions = new ArrayList<>();
-        quotes.byRegion()
-                .forEach((region, quote) ->
-                        regions.add(describeQuote(region, draft.getScope(), quote, shares.getOrDefault(region, 0L))));
+        CellMap cellMap = replica.getCellMap();
+        List<EventPreview.Region> regions = List.copyOf(cellMap.sumByRegion(
+                        Maps.transformEntries(
+                                quotes.byRegion(),
+                                (cell, quote) ->
+                                        describeQuote(cell, draft.getScope(), quote, shares.getOrDefault(cell, 0L))),
+                        EventPreview.Region::addQuote)
+                .values());
         EventRecord quoted = addQuotes(draft, quotes);
         double sustainedWatts = quoted.getSustainedCapacityWatts();
         Plan plan = isComplete ? sumPlans(plans) : null;
@@ -345,16 +352,17 @@ public final class EventQuoter {
                 regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
                 regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),
                 regions,
-                quotes.unreachableRegions(),
+                cellMap.listRegions(quotes.unreachableRegions()),
                 Streams.concat(
                                 findStartWarning(findRequestedStart(request)).stream(),
                                 ReturnQuoter.listWarnings(event, loadReturn).stream(),
                                 EventGuards.findWarnings(quoted, getGuardLimits()).stream())
                         .toList(),
-                EventViews.summarizeEvent(proposed, replica.getEpochMillis()),
+                EventViews.summarizeEvent(proposed, cellMap, replica.getEpochMillis()),
                 event.getReturnLimits().hasMinWindowMillis()
                         && event.getReturnLimits().getMaxReboundWatts() == 0,
-                findApprovalTotalMw(proposed, /* isScopeNarrowed= */ false));
+                findApprovalTotalMw(proposed, /* isScopeNarrowed= */ false),
+                cellMap.listVisibleNames(quotes.unreachableRegions()));
     }
 
     private CellLinks.Answers<CapacityQuote> fetchPreviewQuotes(EventRecord draft, Set<String> regions) {
@@ -493,7 +501,8 @@ public final class EventQuoter {
                 .or(() -> Optional.ofNullable(request.durationS()).map(start::plusSeconds))
                 .or(() -> TargetStep.findEnd(steps))
                 .orElseThrow();
-        EventRecord.Builder draft = setScope(EventRecord.newBuilder(), requireNonNullElse(request.scope(), Scope.ALL))
+        EventRecord.Builder draft = scopes.setScope(
+                        EventRecord.newBuilder(), requireNonNullElse(request.scope(), Scope.ALL))
                 .setEventId(requireNonNullElse(request.eventId(), RegionViews.deriveId("e-", requestId)))
                 .setName(Strings.nullToEmpty(request.name()))
                 .setStartMillis(Math.max(nowMillis, start.toEpochMilli()))
@@ -519,61 +528,6 @@ public final class EventQuoter {
         return Math.min(
                 EventSchedules.computeLongestShedMillis(event) / 10 / 1000 * 1000,
                 settings.maxDefaultRestoreWindow().toMillis());
-    }
-
-    private static EventRecord.Builder setScope(EventRecord.Builder event, Scope scope) {
-        return event.clearNamedRegions()
-                .addAllNamedRegions(requireNonNullElse(scope.regions(), List.of()))
-                .setScope(EventScope.newBuilder()
-                        .addAllSubstations(requireNonNullElse(scope.substations(), List.of()))
-                        .addAllFeeders(requireNonNullElse(scope.feeders(), List.of()))
-                        .addAllPrograms(requireNonNullElse(scope.programs(), List.of()))
-                        .addAllDeviceTypes(requireNonNullElse(scope.deviceTypes(), List.<DeviceType>of()).stream()
-                                .map(DeviceType::ordinal)
-                                .distinct()
-                                .toList()));
-    }
-
-    private static boolean hasLabels(EventScope scope) {
-        return scope.getSubstationsCount() + scope.getFeedersCount() > 0;
-    }
-
-    /** Leaves out the regions without the named feeders and substations, so that their state cannot delay the event. */
-    private ScopeResolution resolveScope(EventRecord draft) {
-        // The configuration follows the log, and must have every region that was added.
-        replica.awaitBarrier();
-        draft.getNamedRegionsList().forEach(links::getLink);
-        Set<String> regions = new TreeSet<>(
-                draft.getNamedRegionsCount() > 0
-                        ? draft.getNamedRegionsList()
-                        : getConfig.get().getRegionNames());
-        EventScope scope = draft.getScope();
-        for (String program : scope.getProgramsList()) {
-            if (!replica.readCurrentState(CenterState::getDirectory).hasProgram(program)) {
-                return new ScopeResolution(regions, Optional.of("No enrolled device has scope.programs=" + program));
-            }
-        }
-        if (!hasLabels(scope)) {
-            return new ScopeResolution(regions, Optional.empty());
-        }
-        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
-        List<String> errors = new ArrayList<>();
-        for (var field : List.of(
-                Map.entry(
-                        "scope.substations", directory.matchLabels(DeviceField.SUBSTATION, scope.getSubstationsList())),
-                Map.entry("scope.feeders", directory.matchLabels(DeviceField.FEEDER, scope.getFeedersList())))) {
-            DeviceDirectory.LabelMatch match = field.getValue();
-            if (!match.unknownLabels().isEmpty()) {
-                errors.add("No enrolled device has %s=%s"
-                        .formatted(field.getKey(), Iterables.limit(match.unknownLabels(), 5)));
-            } else if (!match.regions().isEmpty()) {
-                regions.retainAll(match.regions());
-            }
-        }
-        if (regions.isEmpty()) {
-            errors.add("No region has devices that match every part of the scope");
-        }
-        return new ScopeResolution(regions, errors.stream().findFirst());
     }
 
     /** Gives an overloaded region a second timeout. */
@@ -609,11 +563,12 @@ public final class EventQuoter {
         }
     }
 
-    private EventPreview.Region describeQuote(String region, EventScope scope, CapacityQuote quote, long shareWatts) {
+    private EventPreview.Region describeQuote(String cell, EventScope scope, CapacityQuote quote, long shareWatts) {
         int deviceCount = SupplyCurve.countDevicesNeeded(quote, (double) shareWatts);
+        RegionConfig region = getConfig.get().getRegionOfCell(cell);
         return new EventPreview.Region(
-                region,
-                getConfig.get().getRegion(region).timeZone(),
+                region.name(),
+                region.timeZone(),
                 RegionViews.toMegawatts(shareWatts),
                 RegionViews.toMegawatts(quote.getCapacityWatts()),
                 quote.getHourlyCapacityWattsList().stream()
@@ -622,6 +577,6 @@ public final class EventQuoter {
                 quote.getPlan().getUnmeasuredFraction(),
                 quote.getCandidateCount(),
                 deviceCount,
-                homeSizes.getSizes(region, scope).estimateHomes(quote.getCandidateCount(), deviceCount));
+                homeSizes.getSizes(cell, scope).estimateHomes(quote.getCandidateCount(), deviceCount));
     }
 }

@@ -47,6 +47,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Previews, creates, amends, cancels and reads events. */
 public final class EventService {
@@ -199,7 +200,12 @@ public final class EventService {
                 .max()
                 .orElse(0);
         return EventViews.describeStatus(
-                event, regions, answers.unreachableRegions(), ageMillis, replica.getEarliestEpochMillis());
+                event,
+                regions,
+                answers.unreachableRegions(),
+                replica.getCellMap(),
+                ageMillis,
+                replica.getEarliestEpochMillis());
     }
 
     /** Returns about how many rounds {@link #getEventStatus} lists for all regions, without asking them. */
@@ -226,7 +232,7 @@ public final class EventService {
                 events,
                 page.limit(),
                 event -> Long.toString(event.getEventNumber()),
-                event -> EventViews.summarizeEvent(event, replica.getEarliestEpochMillis()));
+                event -> EventViews.summarizeEvent(event, replica.getCellMap(), replica.getEarliestEpochMillis()));
     }
 
     private Stream<EventRecord> streamUnfinishedEvents() {
@@ -238,8 +244,10 @@ public final class EventService {
     }
 
     /** Writes the devices that one round added and released, as CSV. */
-    public void writeRoundDevices(String eventId, String region, int round, OutputStream output) throws IOException {
-        List<RoundDevices> chunks = links.getLink(region).fetchRoundDevices(eventId, round);
+    public void writeRoundDevices(String eventId, String region, @Nullable String cell, int round, OutputStream output)
+            throws IOException {
+        List<RoundDevices> chunks =
+                links.getLink(replica.getCellMap().resolveCell(region, cell)).fetchRoundDevices(eventId, round);
         var writer = new CsvWriter(output, List.of("device_id", "change"));
         for (RoundDevices chunk : chunks) {
             for (String deviceId : chunk.getAddedDeviceIdsList()) {

@@ -9,10 +9,12 @@ import io.gridshed.centerstate.DeferredIncreases;
 import io.gridshed.centerstate.EventSchedules;
 import io.gridshed.centerstate.EventTable;
 import io.gridshed.centerstate.FollowedShares;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.operator.EventAlarm;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.Megawatts;
 import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.dispatch.CommandedLoad;
@@ -20,17 +22,18 @@ import io.gridshed.dispatch.plan.PlanSolver;
 import io.gridshed.proto.cell.EventStep;
 import io.gridshed.proto.center.EventRecord;
 import io.gridshed.proto.center.Share;
+import io.gridshed.server.registry.CellSums;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.ReturnViews;
 import io.gridshed.server.registry.StepViews;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,33 +41,35 @@ import org.jspecify.annotations.Nullable;
 public final class EventViews {
     private EventViews() {}
 
-    public static EventSummary summarizeEvent(EventRecord event, long nowMillis) {
+    public static EventSummary summarizeEvent(EventRecord event, CellMap cellMap, long nowMillis) {
         EventState state = getState(event, nowMillis);
         long targetWatts = state == EventState.ACTIVE || state == EventState.PAUSED
                 ? EventSchedules.getTargetWatts(event, nowMillis)
                 : state == EventState.CANCELLED ? findBegunPeakWatts(event) : event.getTargetWatts();
         double fraction = (double) targetWatts / Math.max(1, event.getTargetWatts());
         return new EventSummary(
-                event.getEventId(),
-                Strings.emptyToNull(event.getName()),
-                state,
-                event.getRevision(),
-                RegionViews.describeScope(event.getNamedRegionsList(), event.getScope()),
-                RegionViews.toMegawatts(targetWatts),
-                Instant.ofEpochMilli(event.getStartMillis()),
-                Instant.ofEpochMilli(event.getEndMillis()),
-                Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
-                event.getRestoreWindowMillis() / 1000,
-                event.getRampInMillis() / 1000,
-                event.getPriority(),
-                new TreeMap<>(Maps.transformValues(
-                        event.getSharesMap(),
-                        share -> RegionViews.toMegawatts(fraction * DeferredIncreases.getGrantedWatts(event, share)))),
-                event.getLeftOutRegionsList(),
-                List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
-                        .keySet())),
-                StepViews.describeSteps(event.getStepsList(), EventStep::getWatts),
-                ReturnViews.describeShape(EventTable.createSpec(event, "", Share.getDefaultInstance())));
+                        event.getEventId(),
+                        Strings.emptyToNull(event.getName()),
+                        state,
+                        event.getRevision(),
+                        RegionViews.describeScope(event.getNamedRegionsList(), event.getScope()),
+                        RegionViews.toMegawatts(targetWatts),
+                        Instant.ofEpochMilli(event.getStartMillis()),
+                        Instant.ofEpochMilli(event.getEndMillis()),
+                        Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
+                        event.getRestoreWindowMillis() / 1000,
+                        event.getRampInMillis() / 1000,
+                        event.getPriority(),
+                        new TreeMap<>(Maps.transformValues(
+                                event.getSharesMap(),
+                                share -> RegionViews.toMegawatts(
+                                        fraction * DeferredIncreases.getGrantedWatts(event, share)))),
+                        event.getLeftOutRegionsList(),
+                        List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
+                                .keySet())),
+                        StepViews.describeSteps(event.getStepsList(), EventStep::getWatts),
+                        ReturnViews.describeShape(EventTable.createSpec(event, "", Share.getDefaultInstance())))
+                .groupByRegion(cellMap);
     }
 
     /** Returns the highest step that had begun when {@code event} was cancelled or, if none had, its target. */
@@ -77,13 +82,15 @@ public final class EventViews {
                 .orElse(event.getTargetWatts());
     }
 
+    /** @param regions the state of each cell that has answered, under that cell's name */
     static EventStatus describeStatus(
             EventRecord event,
             List<RegionEventStatus> regions,
-            List<String> unreachableRegions,
+            List<String> unreachableCells,
+            CellMap cellMap,
             long ageMillis,
             long nowMillis) {
-        EventSummary summary = summarizeEvent(event, nowMillis);
+        EventSummary summary = summarizeEvent(event, cellMap, nowMillis);
         boolean isRunning = summary.state() == EventState.ACTIVE || summary.state() == EventState.SCHEDULED;
         List<RegionEventStatus> measured =
                 regions.stream().filter(region -> region.measuredMw() != null).toList();
@@ -92,24 +99,24 @@ public final class EventViews {
         Plan plan = isRunning
                 ? sumPlans(event, regions, shortfallMw > (1 - PlanSolver.SUSTAINABLE_FRACTION) * summary.targetMw())
                 : null;
-        List<String> unmeasuredRegions =
-                Maps.filterValues(event.getSharesMap(), share -> !hasLeftScope(share)).keySet().stream()
-                        .filter(name -> regions.stream()
-                                .noneMatch(region -> region.region().equals(name)
-                                        && (region.measuredMw() != null || region.selectedCount() == 0)))
-                        .sorted()
-                        .toList();
+        Set<String> expectedCells = Maps.filterValues(event.getSharesMap(), share -> !hasLeftScope(share))
+                .keySet();
+        List<String> unmeasuredRegions = expectedCells.stream()
+                .filter(name -> regions.stream()
+                        .noneMatch(region -> region.region().equals(name) && CellSums.isMeasured(region)))
+                .sorted()
+                .toList();
         return new EventStatus(
                 summary,
-                sumMegawatts(regions, RegionEventStatus::measuredMw),
-                unmeasuredRegions,
+                Megawatts.sumPresentValues(regions, RegionEventStatus::measuredMw),
+                cellMap.listRegions(unmeasuredRegions),
                 measured.stream()
                         .flatMap(region -> Stream.ofNullable(region.measurementAgeMs()))
                         .max(Long::compare)
                         .map(regionAgeMillis -> regionAgeMillis + ageMillis)
                         .orElse(null),
                 measured.isEmpty() ? null : computeSilentFraction(event, measured, unmeasuredRegions),
-                sumMegawatts(regions, RegionEventStatus::estimatedMw),
+                Megawatts.sumPresentValues(regions, RegionEventStatus::estimatedMw),
                 shortfallMw,
                 plan == null ? null : plan.sustainableUntil(),
                 plan,
@@ -124,11 +131,12 @@ public final class EventViews {
                         .toList(),
                 regions.stream().mapToLong(RegionEventStatus::assignedCount).sum(),
                 regions.stream().mapToLong(RegionEventStatus::confirmedCount).sum(),
-                List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), EventTable::isUndelivered)
-                        .keySet())),
-                unreachableRegions,
+                cellMap.listRegions(Maps.filterValues(event.getSharesMap(), EventTable::isUndelivered)
+                        .keySet()),
+                cellMap.listRegions(unreachableCells),
                 ageMillis,
-                regions);
+                CellSums.sumStatuses(regions, expectedCells, cellMap),
+                cellMap.listVisibleNames(unreachableCells));
     }
 
     /**
@@ -170,9 +178,12 @@ public final class EventViews {
     /** Returns null unless every region that still runs the event has a plan. */
     private static @Nullable Plan sumPlans(
             EventRecord event, List<RegionEventStatus> regions, boolean hasPresentShortfall) {
-        Set<String> openRegions = Maps.filterValues(
+        Set<String> openRegions = new HashSet<>(Maps.filterValues(
                         event.getSharesMap(), share -> !EventTable.isClosed(share) && !share.getIsOutOfScope())
-                .keySet();
+                .keySet());
+        regions.stream()
+                .filter(region -> !CellSums.needsPlan(region))
+                .forEach(region -> openRegions.remove(region.region()));
         List<Plan> plans = regions.stream()
                 .filter(region -> openRegions.contains(region.region()))
                 .flatMap(region -> Stream.ofNullable(region.plan()))
@@ -238,18 +249,5 @@ public final class EventViews {
                         && EventSchedules.getTargetWatts(event, nowMillis) == 0
                 ? EventState.PAUSED
                 : state;
-    }
-
-    /** Returns null if no region has a value. */
-    private static @Nullable Double sumMegawatts(
-            List<RegionEventStatus> regions, Function<RegionEventStatus, @Nullable Double> getMegawatts) {
-        return regions.stream()
-                .flatMap(region -> Stream.ofNullable(getMegawatts.apply(region)))
-                .reduce(EventViews::addMegawatts)
-                .orElse(null);
-    }
-
-    private static double addMegawatts(double first, double second) {
-        return RegionViews.toMegawatts(RegionViews.toWatts(first + second));
     }
 }

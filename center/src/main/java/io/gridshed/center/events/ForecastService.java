@@ -1,12 +1,14 @@
 package io.gridshed.center.events;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.imports.FileUpload;
 import io.gridshed.center.imports.ImportLifecycle;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.requests.RequestRunner;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Forecast;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -36,8 +39,7 @@ public record ForecastService(
     public WeatherImportReport importWeather(FileUpload upload) throws IOException {
         FileUpload.Options options = upload.getOptions();
         try (CsvReader reader = upload.openReader(WeatherFileParser.REQUIRED_COLUMNS)) {
-            WeatherFileParser.Result file = new WeatherFileParser(
-                            reader, getConfig.get().getRegionNames())
+            WeatherFileParser.Result file = new WeatherFileParser(reader, replica.getCellMap())
                     .parseRows(Instant.ofEpochMilli(replica.getEpochMillis()));
             if (options.isDryRun()) {
                 return new WeatherImportReport(
@@ -80,33 +82,40 @@ public record ForecastService(
                         .setStartMillis(start.toEpochMilli())
                         .setPriority(priority)
                         .build();
+        CellMap cellMap = replica.getCellMap();
         CellLinks.Answers<CapacityForecast> answers = links.readRegions(
-                Objects.requireNonNullElseGet(
-                        scope.regions(), () -> getConfig.get().getRegionNames()),
+                cellMap.listCells(Objects.requireNonNullElseGet(scope.regions(), cellMap::listRegions)),
                 link -> link.fetchForecast(spec));
+        List<String> unreachableRegions = cellMap.listRegions(answers.unreachableRegions());
+        Map<String, CapacityForecast> forecasts =
+                Maps.filterKeys(answers.byRegion(), cell -> !unreachableRegions.contains(cellMap.getRegion(cell)));
+        var forecastsByRegion = cellMap.groupByRegion(forecasts);
         return new Forecast(
                 durationS,
-                sumForecasts(answers.byRegion().values()),
-                answers.byRegion().entrySet().stream()
-                        .map(answer -> new Forecast.Region(answer.getKey(), sumForecasts(List.of(answer.getValue()))))
+                sumForecasts(forecasts.values(), /* isOneRegion= */ forecastsByRegion.size() == 1),
+                forecastsByRegion.entrySet().stream()
+                        .map(region -> new Forecast.Region(
+                                region.getKey(), sumForecasts(region.getValue().values(), /* isOneRegion= */ true)))
                         .toList(),
-                answers.unreachableRegions());
+                unreachableRegions);
     }
 
-    private static List<Forecast.Hour> sumForecasts(Collection<CapacityForecast> forecasts) {
+    private static List<Forecast.Hour> sumForecasts(Collection<CapacityForecast> forecasts, boolean isOneRegion) {
         return IntStream.range(
                         0,
                         forecasts.stream()
                                 .mapToInt(CapacityForecast::getHoursCount)
                                 .min()
                                 .orElse(0))
-                .mapToObj(index -> sumHours(forecasts.stream()
-                        .map(forecast -> forecast.getHours(index))
-                        .toList()))
+                .mapToObj(index -> sumHours(
+                        forecasts.stream()
+                                .map(forecast -> forecast.getHours(index))
+                                .toList(),
+                        isOneRegion))
                 .toList();
     }
 
-    private static Forecast.Hour sumHours(List<ForecastHour> hours) {
+    private static Forecast.Hour sumHours(List<ForecastHour> hours, boolean isOneRegion) {
         ForecastHour first = hours.getFirst();
         double medianWatts = sumValues(hours, ForecastHour::getP50Watts);
         return new Forecast.Hour(
@@ -114,7 +123,7 @@ public record ForecastService(
                 RegionViews.toMegawatts(sumValues(hours, ForecastHour::getP10Watts)),
                 RegionViews.toMegawatts(medianWatts),
                 RegionViews.toMegawatts(sumValues(hours, ForecastHour::getP90Watts)),
-                hours.size() == 1 && first.hasTemperatureCelsius()
+                isOneRegion && first.hasTemperatureCelsius()
                         ? Math.round(10 * first.getTemperatureCelsius()) / 10.0
                         : null,
                 hours.stream().allMatch(ForecastHour::getHasLoadHistory),

@@ -82,7 +82,10 @@ record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
                     List.of(),
                     null,
                     null,
-                    approvalId);
+                    approvalId,
+                    List.of(),
+                    List.of(),
+                    List.of());
         }
         if (held.isPresent()) {
             // Logged first, so that a node whose clock is behind cannot approve a request that was reported as refused.
@@ -94,7 +97,7 @@ record HeldRequests(ApprovalSettings settings, CenterReplica replica) {
         replica.protectDecision(outcome).join();
         outcome = outcome.toBuilder().setRequestId(decision.getRequestId()).build();
         if (outcome.hasRefusal()) {
-            throw RequestRunner.createRefusal(outcome, outcome.getRefusal(), List.of());
+            throw runner.createRefusal(outcome, outcome.getRefusal(), List.of());
         }
         return runner.awaitDelivery(outcome, deliveryTimeout);
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.CellLink;
 import io.gridshed.center.reconciliation.CellLinks;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.OperationResponse;
@@ -20,27 +21,29 @@ import java.util.stream.Collectors;
 record PendingCancels(Supplier<ClusterConfig> getConfig, CenterReplica replica, CellLinks links) {
     /** Asks each pending region that is not known to be cut off whether it still runs a cancelled event. */
     OperationResponse explainResponse(OperationResponse response) {
-        List<String> connected = response.pendingRegions().stream()
+        CellMap cellMap = replica.getCellMap();
+        List<String> pendingCells = response.listPendingCells(cellMap);
+        List<String> connected = pendingCells.stream()
                 .filter(region -> !links.getLink(region).isCutOff())
                 .toList();
         Set<String> stopped = new TreeSet<>(Maps.filterValues(
                         links.callRegions(connected, CellLink::queryStatus).byRegion(),
                         status -> !runsCancelledEvent(status))
                 .keySet());
-        List<String> running = response.pendingRegions().stream()
+        List<String> running = pendingCells.stream()
                 .filter(region -> !stopped.contains(region))
                 .toList();
         OperationResponse explained = stopped.isEmpty()
                 ? response
                 : response.withAddedDetail(
-                        "regions=%s run no cancelled event, but have yet to confirm that no earlier command can be sent, as while a connector's process is silent."
-                                .formatted(stopped));
+                        "%s run no cancelled event, but have yet to confirm that no earlier command can be sent, as while a connector's process is silent."
+                                .formatted(cellMap.describeCells(stopped)));
         return running.isEmpty()
                 ? explained
                 : explained.withAddedDetail(
-                        "Until the cancel arrives, each of regions=%s follows the whole schedule, also after a gap. To stop it now, send the cancel to its own API: %s."
+                        "Until the cancel arrives, each of %s follows the whole schedule, also after a gap. To stop it now, send the cancel to its own API: %s."
                                 .formatted(
-                                        running,
+                                        cellMap.describeCells(running),
                                         running.stream().map(this::describeApi).collect(Collectors.joining("; "))));
     }
 

@@ -1,7 +1,9 @@
 package io.gridshed.center.events;
 
+import com.google.common.collect.Lists;
 import io.gridshed.center.reconciliation.CellLink;
 import io.gridshed.center.reconciliation.CellLinks;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.operator.TelemetrySample;
 import io.gridshed.client.operator.TelemetrySample.Figure;
 import io.gridshed.client.operator.TelemetrySample.Figures;
@@ -12,9 +14,11 @@ import io.gridshed.registry.time.TimeSource;
 import io.gridshed.server.cell.proto.RegionStatus;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +33,14 @@ public record TelemetrySampler(CellLinks links, TimeSource clock) {
 
     public TelemetrySample takeSample() {
         long nowMillis = clock.getEpochMillis();
-        List<RegionSample> regions = links.listLinks().stream()
-                .map(link ->
-                        sampleRegion(link.getRegion(), link.getLastContact().orElse(null), clock.getMonotonicNanos()))
+        CellMap cellMap = links.getCellMap();
+        List<RegionSample> regions = cellMap.listRegions().stream()
+                .map(region -> sumCells(
+                        region,
+                        cellMap.listCells(region).stream()
+                                .map(cell -> links.getLink(cell).getLastContact())
+                                .toList(),
+                        clock.getMonotonicNanos()))
                 .toList();
         return new TelemetrySample(
                 Instant.ofEpochMilli(nowMillis - nowMillis % TelemetrySample.INTERVAL.toMillis()),
@@ -39,11 +48,45 @@ public record TelemetrySampler(CellLinks links, TimeSource clock) {
                 regions);
     }
 
+    /** A figure of a region is bad if that of one cell is, so that no part passes for the whole. */
+    static RegionSample sumCells(String region, List<Optional<CellLink.Contact>> contacts, long nowNanos) {
+        List<RegionSample> samples =
+                Lists.transform(contacts, contact -> sampleRegion(region, contact.orElse(null), nowNanos));
+        List<RegionSample> populated = new ArrayList<>();
+        double reportingCount = 0;
+        long deviceCount = 0;
+        for (int index = 0; index < contacts.size(); index++) {
+            RegionStatus status =
+                    contacts.get(index).map(CellLink.Contact::status).orElse(RegionStatus.getDefaultInstance());
+            RegionSample sample = samples.get(index);
+            boolean isEmpty = sample.isConnected() && isServing(status) && status.getDeviceCount() == 0;
+            if (!isEmpty) {
+                populated.add(sample);
+                reportingCount += status.getReportingCount();
+                deviceCount += status.getDeviceCount();
+            }
+        }
+        if (populated.isEmpty()) {
+            return samples.getFirst();
+        }
+        return new RegionSample(
+                region,
+                populated.stream().allMatch(RegionSample::isConnected),
+                populated.stream().allMatch(sample -> sample.reportingFraction() != null)
+                        ? Double.valueOf(reportingCount / deviceCount)
+                        : null,
+                sumRegions(populated));
+    }
+
+    private static boolean isServing(RegionStatus status) {
+        return status.getEpoch() != 0 && !status.getIsRebuilding();
+    }
+
     static RegionSample sampleRegion(String region, CellLink.@Nullable Contact contact, long nowNanos) {
         RegionStatus status = contact == null ? RegionStatus.getDefaultInstance() : contact.status();
         long contactAgeMillis = contact == null ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - contact.receivedNanos());
         boolean isConnected = contact != null && contactAgeMillis < CONTACT_TIMEOUT_MILLIS;
-        boolean isValid = isConnected && status.getEpoch() != 0 && !status.getIsRebuilding();
+        boolean isValid = isConnected && isServing(status);
         long regionMillis = status.getRegionTimeMillis() + contactAgeMillis;
         return new RegionSample(
                 region,

@@ -1,6 +1,7 @@
 package io.gridshed.center.events;
 
 import io.gridshed.cellstate.TimeSeriesStore;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.csv.Unit;
@@ -34,6 +35,7 @@ final class WeatherFileParser {
     record Result(WeatherImport weather, int rowCount, int expiredCount, int emptyCount, List<Long> emptyLines) {}
 
     private final CsvReader reader;
+    private final CellMap cellMap;
     private final List<String> regions;
     private final Column region;
     private final Column time;
@@ -46,11 +48,16 @@ final class WeatherFileParser {
     private final List<Long> emptyLines = new ArrayList<>();
     private int emptyCount;
     private int rowCount;
+
+    /** Each cell of a row's region gets a copy. */
+    private int copyCount;
+
     private int expiredCount;
 
-    WeatherFileParser(CsvReader reader, List<String> regions) {
+    WeatherFileParser(CsvReader reader, CellMap cellMap) {
         this.reader = reader;
-        this.regions = regions;
+        this.cellMap = cellMap;
+        regions = cellMap.listRegions();
         region = reader.getColumn("region");
         time = reader.getColumn("time");
         celsius = reader.getColumn("temperature_c");
@@ -66,13 +73,14 @@ final class WeatherFileParser {
                     .formatted(TimeSeriesStore.RETENTION.toDays()));
         }
         var weather = WeatherImport.newBuilder();
-        temperaturesByRegion.forEach((name, points) -> weather.putTemperaturesByRegion(
-                name,
-                TimeSeries.newBuilder()
-                        .setName(TimeSeriesStore.TEMPERATURE)
-                        .addAllTimeMillis(points.keySet())
-                        .addAllValues(points.values())
-                        .build()));
+        temperaturesByRegion.forEach((name, points) -> {
+            TimeSeries series = TimeSeries.newBuilder()
+                    .setName(TimeSeriesStore.TEMPERATURE)
+                    .addAllTimeMillis(points.keySet())
+                    .addAllValues(points.values())
+                    .build();
+            cellMap.listCells(name).forEach(cell -> weather.putTemperaturesByRegion(cell, series));
+        });
         return new Result(weather.build(), rowCount, expiredCount, emptyCount, emptyLines);
     }
 
@@ -113,9 +121,11 @@ final class WeatherFileParser {
             throw time.createError("has another temperature for region=%s on an earlier line".formatted(name));
         }
         rowCount += earlier == null ? 1 : 0;
-        if (rowCount > MAX_ROW_COUNT || points.size() > TimeSeriesStore.MAX_POINT_COUNT) {
-            throw reader.createError("A file may have %d temperatures, and %d per region. One per hour is enough"
-                    .formatted(MAX_ROW_COUNT, TimeSeriesStore.MAX_POINT_COUNT));
+        copyCount += earlier == null ? cellMap.listCells(name).size() : 0;
+        if (copyCount > MAX_ROW_COUNT || points.size() > TimeSeriesStore.MAX_POINT_COUNT) {
+            throw reader.createError(
+                    "A file may have %d temperatures, and %d per region. Each counts once per cell of its region. One per hour is enough"
+                            .formatted(MAX_ROW_COUNT, TimeSeriesStore.MAX_POINT_COUNT));
         }
     }
 

@@ -99,7 +99,8 @@ public record ImportLifecycle(
             }
             stall = replica.readState(computeBacklog) < backlog ? Duration.ZERO : stall.plus(interval);
             List<String> regions = putDeliveryState(report, completion);
-            UploadReport.writeLine(report.put("detail", "Waiting for regions=" + regions), output);
+            UploadReport.writeLine(
+                    report.put("detail", "Waiting for " + replica.getCellMap().describeCells(regions)), output);
         }
         String pendingDetail = putPendingRegions(report, completion);
         boolean isPending = pendingDetail != null;
@@ -121,8 +122,8 @@ public record ImportLifecycle(
         List<String> regions = new EquipmentCheck(connectors)
                 .listUnreleasedRegions(
                         Bitmaps.decodeBitmap(completion.getSubjectDevices()), /* eventId= */ "", List.of());
-        report.putPOJO("pending_regions", regions);
-        return regions.isEmpty() ? null : OperationResponse.describeUnreleasedEquipment(regions);
+        report.putPOJO("pending_regions", replica.getCellMap().listRegions(regions));
+        return regions.isEmpty() ? null : OperationResponse.describeUnreleasedEquipment(regions, replica.getCellMap());
     }
 
     private List<String> putDeliveryState(ObjectNode report, Decision completion) {
@@ -131,7 +132,7 @@ public record ImportLifecycle(
         List<String> pendingRegions = completion.getRegistryRegionsList().stream()
                 .filter(region -> countChanges.applyAsInt(List.of(region)) > 0)
                 .toList();
-        report.putPOJO("pending_regions", pendingRegions);
+        report.putPOJO("pending_regions", replica.getCellMap().listRegions(pendingRegions));
         if (report.has("pending_batch_count")) {
             report.put("pending_batch_count", countChanges.applyAsInt(pendingRegions));
         }

@@ -3,6 +3,7 @@ package io.gridshed.center.log;
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.DecisionCopy;
@@ -35,7 +36,7 @@ public final class CenterReplica {
     private final ReplicatedLog log;
     private final TimeSource timeSource;
     private final LargeRequestGate largeRequests = new LargeRequestGate();
-    private volatile List<String> regions;
+    private volatile CellMap cellMap;
     private volatile boolean isLeader;
     private volatile BiFunction<DecisionCopy, Predicate<String>, CompletableFuture<Boolean>> decisionProtector =
             (_, _) -> CompletableFuture.completedFuture(true);
@@ -45,7 +46,7 @@ public final class CenterReplica {
         this.stateMachine = stateMachine;
         this.log = log;
         this.timeSource = timeSource;
-        this.regions = regions;
+        cellMap = CellMap.ofSingleCells(regions);
     }
 
     /** @param log the log that drives {@code stateMachine} */
@@ -60,8 +61,12 @@ public final class CenterReplica {
         return replica;
     }
 
-    public void setRegions(List<String> newRegions) {
-        regions = newRegions;
+    public CellMap getCellMap() {
+        return cellMap;
+    }
+
+    public void setCellMap(CellMap newCellMap) {
+        cellMap = newCellMap;
     }
 
     /** Leadership only decides which node delivers. Two nodes that deliver at once do no harm. */
@@ -210,7 +215,7 @@ public final class CenterReplica {
         return log.appendEntry(content.setFormatVersion(getClusterVersion())
                 .setIsTimeUnchecked(timeSource.isUnchecked())
                 .setTimeMillis(getEpochMillis())
-                .addAllRegions(regions)
+                .addAllRegions(cellMap.listCells())
                 .build()
                 .toByteArray());
     }

@@ -13,6 +13,7 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.proto.center.EventLink;
+import io.gridshed.proto.center.EventRecord;
 import io.gridshed.proto.center.OpenAdrObject;
 import io.gridshed.server.openadr.Messages.Event;
 import io.gridshed.server.openadr.Messages.Program;
@@ -154,18 +155,19 @@ final class ServedEvents {
 
     /** Returns the regions that have yet to confirm the newest state of {@code event}. */
     Set<String> findPendingRegions(OpenAdrObject event) {
-        return replica.readState(state -> findPendingRegions(state, event));
+        return new TreeSet<>(
+                replica.getCellMap().listRegions(replica.readState(state -> findPendingCells(state, event))));
     }
 
     /** Returns the regions in which {@code event} runs. */
     Set<String> findRegions(OpenAdrObject event) {
-        return new TreeSet<>(dispatcher
-                .findEvent(event)
-                .filter(active -> !active.getIsCancelled())
-                .map(active -> Maps.filterValues(
-                                active.getSharesMap(), share -> !EventTable.isClosed(share) && !share.getIsOutOfScope())
+        Optional<EventRecord> active = dispatcher.findEvent(event).filter(dispatched -> !dispatched.getIsCancelled());
+        Set<String> cells = active.map(dispatched -> Maps.filterValues(
+                                dispatched.getSharesMap(),
+                                share -> !EventTable.isClosed(share) && !share.getIsOutOfScope())
                         .keySet())
-                .orElse(Set.of()));
+                .orElse(Set.of());
+        return new TreeSet<>(replica.getCellMap().listRegions(cells));
     }
 
     /** Runs {@code change} on the stored event, again if another request came between, and awaits delivery. */
@@ -198,7 +200,7 @@ final class ServedEvents {
     private OpenAdrObject awaitDelivery(String eventId) {
         OpenAdrObject event = store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId);
         replica.awaitCondition(
-                deliveryTimeout, state -> findPendingRegions(state, event).isEmpty());
+                deliveryTimeout, state -> findPendingCells(state, event).isEmpty());
         return event;
     }
 
@@ -224,7 +226,7 @@ final class ServedEvents {
         return OpenAdrJson.parseDocument(Documents.readStoredDocument(program), Program.class);
     }
 
-    private static Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {
+    private static Set<String> findPendingCells(CenterState state, OpenAdrObject event) {
         EventLink link = state.getOpenAdr()
                 .findObject(OpenAdrObject.Type.TYPE_EVENT, event.getId())
                 .orElse(event)

@@ -109,6 +109,7 @@ public final class CenterReadings {
                         return complete.build();
                     },
                     context.channels()::getSiteClient,
+                    context.config().getCellMap(),
                     output);
             delivery.checkBatches();
             if (upload.getOptions().isDryRun()) {

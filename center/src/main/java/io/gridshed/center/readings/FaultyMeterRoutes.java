@@ -1,6 +1,7 @@
 package io.gridshed.center.readings;
 
 import io.gridshed.client.auth.Permission;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.files.readings.FaultyMeter;
@@ -40,20 +41,19 @@ final class FaultyMeterRoutes {
                         request -> listMeters(
                                 request.getPageRequest(),
                                 request.findQueryParameter("region")
-                                        .map(region -> context.config()
-                                                .getRegion(region)
-                                                .name())));
+                                        .map(context.config().getCellMap()::listCells)));
     }
 
-    private Page<FaultyMeter> listMeters(PageRequest page, Optional<String> onlyRegion) {
-        List<String> regions = context.config().getRegionNames();
+    private Page<FaultyMeter> listMeters(PageRequest page, Optional<List<String>> onlyCells) {
+        CellMap cellMap = context.config().getCellMap();
+        List<String> regions = cellMap.listCells();
         List<ListedMeter> meters = new ArrayList<>();
         long firstCursor = Math.min(page.getNumericCursor(-1), regions.size() * CURSORS_PER_REGION) + 1;
         for (int index = (int) (firstCursor / CURSORS_PER_REGION);
                 index < regions.size() && meters.size() <= page.limit();
                 index++) {
             String region = regions.get(index);
-            if (onlyRegion.orElse(region).equals(region)) {
+            if (onlyCells.orElse(regions).contains(region)) {
                 long regionCursor = index * CURSORS_PER_REGION;
                 int firstDeviceIndex = (int) Math.max(0, firstCursor - regionCursor);
                 for (FaultyMeterList.Meter meter : fetchMeters(region, firstDeviceIndex, page.limit() + 1)) {
@@ -61,7 +61,7 @@ final class FaultyMeterRoutes {
                             regionCursor + meter.getDeviceIndex(),
                             new FaultyMeter(
                                     meter.getDeviceId(),
-                                    region,
+                                    cellMap.getRegion(region),
                                     MeterDiagnosis.ALL.get(meter.getDiagnosis()),
                                     meter.getIsDisqualified())));
                 }

@@ -3,6 +3,7 @@ package io.gridshed.center.readings;
 import com.google.common.collect.Comparators;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.client.auth.Permission;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.readings.ReadingFileReport;
 import io.gridshed.files.csv.Timestamps;
@@ -45,9 +46,9 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
                         "start",
                         "A time with a UTC offset, at most 100 days before the end. The default is 7 days before.")
                 .addQueryParameter("end", "A time with a UTC offset. The default is now.")
-                .addQueryParameter("region", "Read only this region.")
+                .addQueryParameter("region", "Read only this region or cell. With readings_index, it names the cell.")
                 .addQueryParameter(
-                        "readings_index", "Read as of this index of that region's readings log, as a result names it.")
+                        "readings_index", "Read as of this index of that cell's readings log, as a result names it.")
                 .respondWithJson(HomeSeries.class, this::getSeries);
     }
 
@@ -72,11 +73,9 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
         HomeRegions.Owners owners = new HomeRegions(
                         state.getDirectory(),
                         state.getHomeHistory(),
-                        context.config().getRegionNames())
+                        context.config().getCellNames())
                 .findOwners(homeId);
-        List<String> regions = request.findQueryParameter("region")
-                .map(region -> List.of(context.config().getRegion(region).name()))
-                .orElseGet(owners::regions);
+
         var query = HomeSeriesRequest.newBuilder()
                 .setHomeId(homeId)
                 .setStartMillis(start.toEpochMilli())
@@ -84,6 +83,9 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
                 .setReadingsIndex(request.findIntegerQueryParameter("readings_index", 1, Long.MAX_VALUE)
                         .orElse(0L))
                 .build();
+        List<String> regions = request.findQueryParameter("region")
+                .map(name -> selectCells(name, query, owners))
+                .orElseGet(owners::regions);
         Checks.checkInput(
                 query.getReadingsIndex() == 0 || regions.size() == 1,
                 "readings_index needs a region, one of " + regions);
@@ -111,6 +113,18 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
                 readings.stream().mapToLong(HomeSeries.HomeReading::exportWh).sum();
         return new HomeSeries(
                 homeId, start, end, indexByRegion, importWh, exportWh, importWh - exportWh, List.copyOf(readings));
+    }
+
+    /** An index belongs to one log, so with one {@code name} is that of a cell, as in a result's manifest. */
+    private List<String> selectCells(String name, HomeSeriesRequest query, HomeRegions.Owners owners) {
+        CellMap cellMap = context.config().getCellMap();
+        if (query.getReadingsIndex() != 0 || !cellMap.isSplit(name)) {
+            return List.of(cellMap.requireCell(name));
+        }
+        List<String> owningCells = owners.regions().stream()
+                .filter(cellMap.listCells(name)::contains)
+                .toList();
+        return owningCells.isEmpty() ? cellMap.listCells(name) : owningCells;
     }
 
     private static HomeSeries.HomeReading convertRow(HomeSeriesReply.Row row) {

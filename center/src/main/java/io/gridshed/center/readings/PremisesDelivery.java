@@ -69,7 +69,7 @@ public final class PremisesDelivery {
                                         !registry.listConcurrentMeterIds(period).isEmpty())) {
                     batches.addMeter(
                             PremisesBatches.createMeter(meterId, record).build(),
-                            context.config().getRegionNames());
+                            context.config().getCellNames());
                 }
             }
             var delivery = new PremisesDelivery(context, batches, /* correction= */ null);
@@ -152,7 +152,7 @@ public final class PremisesDelivery {
         repliesByRegion.forEach((region, reply) -> reply.getProblemsList()
                 .forEach(problem -> regionsByProblem
                         .computeIfAbsent(problem, _ -> new TreeSet<>())
-                        .add(region)));
+                        .add(context.config().getCellMap().getRegion(region))));
         return regionsByProblem.entrySet().stream()
                 .map(entry -> entry.getKey() + " in region " + String.join(" and ", entry.getValue()))
                 .toList();
@@ -163,7 +163,9 @@ public final class PremisesDelivery {
     }
 
     Map<String, Long> getReadingCounts() {
-        return Maps.transformValues(repliesByRegion, PremisesDelivery::countReadings);
+        return context.config()
+                .getCellMap()
+                .sumByRegion(Maps.transformValues(repliesByRegion, PremisesDelivery::countReadings), Long::sum);
     }
 
     static <T> T callRegion(

@@ -41,7 +41,7 @@ record PremisesImporter(NodeContext context, Supplier<CenterState> currentState,
                     new HomeRegions(
                             state.getDirectory(),
                             state.getHomeHistory(),
-                            context.config().getRegionNames()),
+                            context.config().getCellNames()),
                     batches,
                     shortValues,
                     /* isCorrection= */ reason != null);

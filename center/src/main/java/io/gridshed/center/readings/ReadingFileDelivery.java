@@ -2,6 +2,7 @@ package io.gridshed.center.readings;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.readings.ReadingFileReport;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
@@ -36,6 +37,7 @@ final class ReadingFileDelivery {
     private final ReadingFileParser.Summary summary;
     private final UnaryOperator<ReadingFileBatch> batchCompleter;
     private final Function<String, SiteCaller> regionClients;
+    private final CellMap cellMap;
     private final OutputStream reportOutput;
     private final ReadingFileReply.Builder totals = ReadingFileReply.newBuilder();
 
@@ -50,7 +52,9 @@ final class ReadingFileDelivery {
             ReadingFileParser.Summary summary,
             UnaryOperator<ReadingFileBatch> batchCompleter,
             Function<String, SiteCaller> regionClients,
+            CellMap cellMap,
             OutputStream reportOutput) {
+        this.cellMap = cellMap;
         this.batches = batches;
         this.summary = summary;
         this.batchCompleter = batchCompleter;
@@ -105,7 +109,9 @@ final class ReadingFileDelivery {
                 sendReport(
                         Outcome.UNKNOWN,
                         "Region %s did not confirm a batch (%s). Send the same file again; nothing counts twice."
-                                .formatted(batch.getRegion(), e.getStatus().getDescription()));
+                                .formatted(
+                                        cellMap.getRegion(batch.getRegion()),
+                                        e.getStatus().getDescription()));
                 return false;
             }
             if (sinceReport.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
@@ -134,7 +140,7 @@ final class ReadingFileDelivery {
                                 .flatMap(List::stream)
                                 .limit(ReadingFileReport.MAX_PROBLEM_COUNT)
                                 .toList(),
-                        summary.readingCountByRegion(),
+                        cellMap.sumByRegion(summary.readingCountByRegion(), Long::sum),
                         summary.estimatedCount(),
                         summary.missingCount(),
                         summary.skippedCount(),

@@ -1,6 +1,7 @@
 package io.gridshed.center.reconciliation;
 
 import com.google.common.collect.ImmutableMap;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.server.node.Futures;
@@ -57,6 +58,10 @@ public final class CellLinks {
         liveConfig.forEachRegion(region -> listener.accept(getLink(region)));
     }
 
+    public CellMap getCellMap() {
+        return liveConfig.getConfig().getCellMap();
+    }
+
     public String getLocalNodeId() {
         return localNodeId;
     }
@@ -85,8 +90,8 @@ public final class CellLinks {
     public <R> Answers<R> readRegions(Collection<String> regions, Function<CellLink, CompletableFuture<R>> request) {
         Answers<R> answers = callRegions(regions, request);
         if (!answers.overloadedRegions().isEmpty()) {
-            throw ProblemType.OVERLOADED.createException(
-                    "regions=" + answers.overloadedRegions() + " are reachable but busy. Retry in a second.");
+            throw ProblemType.OVERLOADED.createException(getCellMap().describeCells(answers.overloadedRegions())
+                    + " are reachable but busy. Retry in a second.");
         }
         return answers;
     }

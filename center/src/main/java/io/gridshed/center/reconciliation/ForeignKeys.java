@@ -34,7 +34,7 @@ final class ForeignKeys {
         centerDeriver = new DeviceKeyDeriver(secrets);
         // A new region is in the configuration only after its links have been created.
         regionDeriver = Suppliers.memoize(() -> {
-            String holder = DeviceKeyDeriver.getHolder(context.config().getRegionIndex(region));
+            String holder = DeviceKeyDeriver.getHolder(context.config().getCellIndex(region));
             return new DeviceKeyDeriver(
                     secrets.stream().map(secret -> secret.deriveSecret(holder)).toList());
         });

@@ -29,7 +29,7 @@ public record RampShareRebalancer(Supplier<ClusterConfig> getConfig, CenterRepli
                 replica.readState(CenterState::getDirectory).estimateDeviceCounts();
         return RampShares.splitLimit(
                 RegionViews.toWatts(settings.maxRampMwPerMinute()),
-                Maps.toMap(getConfig.get().getRegionNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
+                Maps.toMap(getConfig.get().getCellNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
     }
 
     /** Returns the events that accept a revision, or none unless this node is the leader. */

@@ -3,6 +3,7 @@ package io.gridshed.center.requests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import io.gridshed.center.log.RollbackGuard;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.DeliveryProgress;
 import io.gridshed.centerstate.GatedEntries;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.OperationResponse;
@@ -34,6 +36,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,9 @@ import org.slf4j.LoggerFactory;
 public final class RequestRunner {
     private static final Logger LOG = LoggerFactory.getLogger(RequestRunner.class);
     private static final int MAX_DETAIL_LENGTH = 2000;
+
+    /** How the state machine, which knows only cells, lists them in a refusal. */
+    private static final Pattern CELL_LIST = Pattern.compile("\\bregions=\\[([a-z0-9, -]+)]");
 
     private final CenterReplica replica;
     private final Function<OperatorRequest, Decision> commitToLog;
@@ -193,21 +199,25 @@ public final class RequestRunner {
             replica.protectDecision(decision, progress.effectiveRegions()::contains)
                     .join();
         }
+        CellMap cellMap = replica.getCellMap();
         return new OperationResponse(
-                pendingRegions.isEmpty() ? Outcome.ACKNOWLEDGED : Outcome.PENDING,
-                decision.getRequestId(),
-                pendingRegions.isEmpty()
-                        ? null
-                        : "Not yet in effect in regions=" + pendingRegions
-                                + ". Delivery continues; repeat the request to check.",
-                decision.getEventsCount() == 1
-                        ? EventViews.summarizeEvent(
-                                readDeliveredEvent(decision.getEvents(0)), replica.getEarliestEpochMillis())
-                        : null,
-                Strings.emptyToNull(decision.getRestrictionId()),
-                progress.effectiveRegions(),
-                pendingRegions,
-                progress.refusedRegions());
+                        pendingRegions.isEmpty() ? Outcome.ACKNOWLEDGED : Outcome.PENDING,
+                        decision.getRequestId(),
+                        pendingRegions.isEmpty()
+                                ? null
+                                : "Not yet in effect in " + cellMap.describeCells(pendingRegions)
+                                        + ". Delivery continues; repeat the request to check.",
+                        decision.getEventsCount() == 1
+                                ? EventViews.summarizeEvent(
+                                        readDeliveredEvent(decision.getEvents(0)),
+                                        cellMap,
+                                        replica.getEarliestEpochMillis())
+                                : null,
+                        Strings.emptyToNull(decision.getRestrictionId()),
+                        progress.effectiveRegions(),
+                        pendingRegions,
+                        progress.refusedRegions())
+                .groupByRegion(cellMap);
     }
 
     public static Refusal createRefusal(Refusal.Reason reason, String detail) {
@@ -270,13 +280,20 @@ public final class RequestRunner {
                 .withOutcome("unknown", requestId, null));
     }
 
-    public static ProblemException createRefusal(Decision decision, Refusal refusal, List<String> refusedRegions) {
+    public ProblemException createRefusal(Decision decision, Refusal refusal, List<String> refusedCells) {
         ProblemType type = switch (refusal.getReason()) {
             case REASON_NOT_FOUND -> ProblemType.NOT_FOUND;
             case REASON_CONFIRMATION_REQUIRED -> ProblemType.CONFIRMATION_REQUIRED;
             case REASON_CONFLICT, UNRECOGNIZED -> ProblemType.REFUSED;
         };
-        return new ProblemException(type.createProblem(refusal.getDetail())
-                .withOutcome("refused", decision.getRequestId(), refusedRegions.isEmpty() ? null : refusedRegions));
+        CellMap cellMap = replica.getCellMap();
+        String detail = CELL_LIST
+                .matcher(refusal.getDetail())
+                .replaceAll(list -> cellMap.describeCells(Splitter.on(", ").splitToList(list.group(1))));
+        return new ProblemException(type.createProblem(detail)
+                .withOutcome(
+                        "refused",
+                        decision.getRequestId(),
+                        refusedCells.isEmpty() ? null : cellMap.listRegions(refusedCells)));
     }
 }

@@ -59,7 +59,7 @@ public final class CenterResults implements AutoCloseable {
         this.audit = audit;
         tasks = context.createTaskRunner();
         regionClients = region -> CellResultsClient.connectToRegion(context, region);
-        collector = new VersionCollector(versions, () -> context.config().getRegionNames(), regionClients);
+        collector = new VersionCollector(versions, () -> context.config().getCellNames(), regionClients);
     }
 
     /** @param chains the state that applies the entries of {@code log} */

@@ -56,7 +56,7 @@ public final class CenterRoutes {
                         ForecastRoutes.createRoutes(services),
                         createDeviceRoutes(services.devices()),
                         createLimitRoutes(services.exemptions(), services.programs()),
-                        RegistryRoutes.createRoutes(services.registry()),
+                        RegistryRoutes.createRoutes(services.registry(), services.regions()::getCellMap),
                         createAuditRoutes(services.audit(), services.registry()),
                         createAdministrationRoutes(services))
                 .flatMap(List::stream)
@@ -148,11 +148,14 @@ public final class CenterRoutes {
                                 "/v1/events/{event_id}/regions/{region}/rounds/{round}/devices",
                                 Permission.READ_DEVICES,
                                 "List the devices that a round added and released")
+                        .addQueryParameter(
+                                "cell", "Required if the region has several cells, each of which has its own rounds.")
                         .respondWithStream(
                                 MediaTypes.CSV,
                                 (request, output) -> events.writeRoundDevices(
                                         request.getPathParameter("event_id"),
                                         request.getPathParameter("region"),
+                                        request.findQueryParameter("cell").orElse(null),
                                         (int) request.getIntegerPathParameter("round", 1, Integer.MAX_VALUE),
                                         output)));
     }

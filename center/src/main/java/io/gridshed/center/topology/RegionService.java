@@ -7,7 +7,11 @@ import io.gridshed.center.reconciliation.CellLink;
 import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.requests.Caller;
 import io.gridshed.center.requests.RequestRunner;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.EventTable;
+import io.gridshed.client.config.CellMap;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.RegionConfig;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.ClusterHealth.CellState;
 import io.gridshed.client.operator.OperationResponse;
@@ -19,6 +23,7 @@ import io.gridshed.proto.center.EventRecord;
 import io.gridshed.proto.center.Refusal;
 import io.gridshed.server.cell.proto.RegionStatus;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.registry.CellSums;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.settlement.results.RegionalManifest;
 import java.time.Instant;
@@ -47,31 +52,46 @@ public final class RegionService {
         runner = new RequestRunner(replica);
     }
 
+    public CellMap getCellMap() {
+        return replica.getCellMap();
+    }
+
     /** Answers from this node's own state, so that it works without a quorum and never waits for a region. */
     public ClusterHealth getHealth() {
+        CellMap cellMap = context.config().getCellMap();
         return new ClusterHealth(
                 context.node().id(),
                 replica.getLogStatus().leaderId(),
-                context.config().getRegionNames().stream()
-                        .map(this::getRegionHealth)
+                cellMap.listRegions().stream()
+                        .map(region -> CellSums.sumHealth(cellMap.listCells(region).stream()
+                                .map(this::getCellHealth)
+                                .toList()))
                         .toList());
     }
 
-    public ClusterHealth.Region getRegionHealth(String region) {
-        CellLink link = links.getLink(region);
+    /** Returns the devices that the center has placed in {@code cell}, delivered or not. */
+    public int countPlacedDevices(String cell) {
+        return replica.readState(CenterState::getDirectory).countDevices(cell);
+    }
+
+    public ClusterHealth.Region getCellHealth(String cell) {
+        ClusterConfig config = context.config();
+        RegionConfig parent = config.getRegionOfCell(cell);
+        String visibleName = config.getCellMap().findVisibleName(cell);
+        CellLink link = links.getLink(cell);
         Optional<CellLink.Contact> contact = link.getLastContact();
         Optional<RegionStatus> status = contact.map(CellLink.Contact::status);
         return replica.readState(state -> {
             CellState regionState = status.filter(_ -> !link.isCutOff())
                     .map(present -> replica.conflictsWithArchive()
                             ? CellState.CENTER_ROLLED_BACK
-                            : classifyCell(present, state.getCells().getCell(region)))
+                            : classifyCell(present, state.getCells().getCell(cell)))
                     .orElse(CellState.UNREACHABLE);
             return new ClusterHealth.Region(
-                    region,
-                    context.config().getRegion(region).timeZone(),
+                    parent.name(),
+                    parent.timeZone(),
                     regionState,
-                    explainState(regionState),
+                    explainState(regionState, state.getDirectory().countDevices(cell)),
                     contact.map(present -> Instant.ofEpochMilli(present.timeMillis()))
                             .orElse(null),
                     status.map(RegionStatus::getEpoch).orElse(null),
@@ -79,11 +99,13 @@ public final class RegionService {
                     status.map(RegionStatus::getOnlineCount).orElse(null),
                     status.map(RegionStatus::getExemptCount).orElse(null),
                     status.map(RegionStatus::getOptedOutCount).orElse(null),
-                    state.getOutbox().countChanges(List.of(region), Long.MAX_VALUE),
+                    state.getOutbox().countChanges(List.of(cell), Long.MAX_VALUE),
                     state.getEvents().listDeliveries().stream()
-                            .filter(delivery -> delivery.region().equals(region))
+                            .filter(delivery -> delivery.region().equals(cell))
                             .map(delivery -> delivery.spec().getEventId())
-                            .toList());
+                            .toList(),
+                    visibleName,
+                    List.of());
         });
     }
 
@@ -101,7 +123,7 @@ public final class RegionService {
             boolean areExemptionsReconciled,
             @Nullable ScheduledEvents scheduledEvents,
             List<RegionalManifest> listedResults) {
-        CellLink link = links.getLink(region);
+        CellLink link = links.getLink(replica.getCellMap().requireCell(region));
         Decision decision = runner.commitRequest(caller, "rebuild_cell", region, operation -> {
             RegionStatus status = link.fetchStatus();
             boolean lacksLaterChanges = status.getIsRestored()
@@ -178,9 +200,13 @@ public final class RegionService {
         };
     }
 
-    private static @Nullable String explainState(CellState state) {
+    private static @Nullable String explainState(CellState state, int deviceCount) {
         return switch (state) {
-            case READY -> null;
+            case READY ->
+                deviceCount <= CellMap.MAX_CELL_DEVICE_COUNT
+                        ? null
+                        : "The cell has %d devices, and is sized for %d. Add a cell with 'gridshed region add-cell'."
+                                .formatted(deviceCount, CellMap.MAX_CELL_DEVICE_COUNT);
             case UNREACHABLE ->
                 "The region is cut off or has no quorum. New events leave it out, and changes stay pending.";
             case STARTING -> "The cell is waiting for its epoch.";

@@ -47,6 +47,9 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
             if (topology.version() > current.topology().version()) {
                 checkChange(context.config().withTopology(current.topology()), topology);
             }
+            if (!topology.cells().isEmpty()) {
+                replica.requireVersion7("A region of several cells");
+            }
             Checks.checkInput(topology.version() > 0, "version must be positive");
             request.setPutTopology(current.catchUpWith(context.config().getTopology())
                     .createSuccessor(topology)
@@ -62,8 +65,7 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
         ClusterConfig config = context.config();
         return record.getVersion() > 0
                 ? LoggedTopology.parseRecord(record)
-                : new LoggedTopology(
-                        new Topology(0, config.regions(), config.nodes(), config.connectors()), List.of(), List.of());
+                : new LoggedTopology(config.getTopology().withVersion(0), List.of(), List.of());
     }
 
     private static void checkChange(ClusterConfig current, Topology topology) {
@@ -74,9 +76,9 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
             throw new InvalidInputException("The topology is invalid: " + e.getMessage(), e);
         }
         Checks.checkInput(
-                Collections.indexOfSubList(next.getRegionNames(), current.getRegionNames()) == 0,
-                "regions must begin with " + current.getRegionNames()
-                        + ", because a region cannot be removed or reordered");
+                Collections.indexOfSubList(next.listCellConfigs(), current.listCellConfigs()) == 0,
+                "regions or cells must begin with " + current.getCellNames()
+                        + ", because a cell cannot be removed, reordered or given to another region");
         for (ConnectorConfig connector : current.connectors()) {
             Checks.checkInput(
                     next.connectors().stream()

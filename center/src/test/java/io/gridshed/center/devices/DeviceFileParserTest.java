@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.csv.KnownColumns;
@@ -349,10 +350,10 @@ class DeviceFileParserTest {
                                 StandardOpenOption.WRITE,
                                 StandardOpenOption.DELETE_ON_CLOSE),
                         Channels::newOutputStream,
+                        CellMap.ofSingleCells(List.of("north")),
                         maxIdentifierBytes)) {
             staged.stageRows(
                     reader,
-                    List.of("north"),
                     Set.of("summer"),
                     List.of(
                             new ConnectorConfig("chargers", "ocpp", null, null),

@@ -2,9 +2,11 @@ package io.gridshed.center.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.proto.center.EventRecord;
 import io.gridshed.proto.center.Share;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EventViewsTest {
@@ -37,7 +39,9 @@ class EventViewsTest {
                                 .build())
                 .build();
 
-        assertThat(EventViews.summarizeEvent(event, 120_000).hardEnd().toEpochMilli())
+        assertThat(EventViews.summarizeEvent(event, CellMap.ofSingleCells(List.of("north", "south")), 120_000)
+                        .hardEnd()
+                        .toEpochMilli())
                 .isEqualTo(3_600_000);
     }
 
@@ -116,7 +120,9 @@ class EventViewsTest {
                 .setCancelMillis(steppedMillis)
                 .build();
 
-        assertThat(EventViews.summarizeEvent(event, nowMillis).hardEnd().toEpochMilli())
+        assertThat(EventViews.summarizeEvent(event, CellMap.ofSingleCells(List.of("north", "south")), nowMillis)
+                        .hardEnd()
+                        .toEpochMilli())
                 .isLessThanOrEqualTo(nowMillis);
         assertThat(EventViews.getState(event.toBuilder().setEndMillis(120_000).build(), 180_000))
                 .isEqualTo(EventState.CANCELLED);

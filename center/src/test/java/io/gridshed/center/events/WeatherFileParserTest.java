@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.client.config.CellMap;
 import io.gridshed.files.csv.ColumnMapping;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.format.InvalidInputException;
@@ -71,7 +72,8 @@ class WeatherFileParserTest {
                 WeatherFileParser.REQUIRED_COLUMNS,
                 ColumnMapping.EMPTY.withTimeFormat(ZoneId.of("America/Chicago"), null),
                 null)) {
-            return new WeatherFileParser(reader, List.of("north")).parseRows(Instant.parse("2026-11-02T00:00:00Z"));
+            return new WeatherFileParser(reader, CellMap.ofSingleCells(List.of("north")))
+                    .parseRows(Instant.parse("2026-11-02T00:00:00Z"));
         }
     }
 }

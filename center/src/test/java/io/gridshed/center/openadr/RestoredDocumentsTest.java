@@ -16,7 +16,7 @@ class RestoredDocumentsTest {
             TestCenter.waitUntil()
                     .until(() -> center.services
                             .regions()
-                            .getRegionHealth("north")
+                            .getCellHealth("north")
                             .state()
                             .name()
                             .equals("READY"));

@@ -31,7 +31,7 @@ class RestoredRefusalTest {
             waitUntil()
                     .until(() -> center.services
                             .regions()
-                            .getRegionHealth("north")
+                            .getCellHealth("north")
                             .state()
                             .name()
                             .equals("READY"));

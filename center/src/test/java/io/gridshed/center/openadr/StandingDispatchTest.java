@@ -240,8 +240,7 @@ class StandingDispatchTest {
     }
 
     private void awaitReadyRegions() {
-        waitUntil()
-                .until(() -> center.services.regions().getRegionHealth("south").state() == CellState.READY);
+        waitUntil().until(() -> center.services.regions().getCellHealth("south").state() == CellState.READY);
     }
 
     /** Returns intervals of 10 minutes, of which the last never ends. */

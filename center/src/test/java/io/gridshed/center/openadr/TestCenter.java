@@ -437,7 +437,7 @@ final class TestCenter implements Closeable {
         var settings = new CenterSettings(
                 TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000);
         services = CenterServices.createServices(context, settings, replica, links);
-        waitUntil().until(() -> services.regions().getRegionHealth("north").state() == expectedState);
+        waitUntil().until(() -> services.regions().getCellHealth("north").state() == expectedState);
         OpenAdr openAdr = OpenAdr.startOpenAdr(
                 context,
                 settings,

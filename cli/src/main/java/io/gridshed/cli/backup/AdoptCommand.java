@@ -57,7 +57,7 @@ final class AdoptCommand implements Callable<Integer> {
         try (var location =
                 OldReadingsArchive.openArchive(cluster, command.commandLine().getErr())) {
             checkRegionsAreWriting(location.archive());
-            for (String region : location.archive().config().getRegionNames()) {
+            for (String region : location.archive().config().getCellNames()) {
                 OldReadings oldReadings = location.listOldReadings(region);
                 List<String> defects = copyFiles(location, region, oldReadings);
                 if (!defects.isEmpty()) {

@@ -53,7 +53,7 @@ final class BackupWriter {
         answeringSites.retainAll(sites);
         // The first region's snapshot precedes all others anyway.
         for (String region :
-                config.getRegionNames().stream().filter(sites::contains).skip(1).toList()) {
+                config.getCellNames().stream().filter(sites::contains).skip(1).toList()) {
             if (!downloadOutbox(region)) {
                 answeringSites.remove(region);
             }

@@ -61,7 +61,7 @@ public final class InitCellCommand implements Callable<Integer> {
         SiteRestorer.restoreSites(
                 cluster,
                 new EmptySource(progress),
-                Set.of(cluster.readConfig().getRegion(region).name()),
+                Set.of(cluster.readConfig().getCellMap().requireCell(region)),
                 /* isDrill= */ false,
                 progress);
         return ExitStatus.SUCCESS;

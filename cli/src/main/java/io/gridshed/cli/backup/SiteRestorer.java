@@ -124,7 +124,7 @@ final class SiteRestorer {
                 "--drill needs every site, because a restored site contacts the others");
         checkNodesAreGone(sites);
         openArchives(sites, new ClusterArchive(store, config, cluster.getSecrets()), silenceTimeout);
-        for (String region : Iterables.filter(config.getRegionNames(), sites::contains)) {
+        for (String region : Iterables.filter(config.getCellNames(), sites::contains)) {
             stageCell(region);
         }
         if (sites.contains(ClusterConfig.CENTER)) {
@@ -219,7 +219,7 @@ final class SiteRestorer {
         var center = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, staging.createStorage());
         long lastIndex = loadLog(ClusterConfig.CENTER, LogKind.CENTER, center);
         checkRegionsAreConfigured(center.readState(state -> state.getPolicies().getTopology()));
-        for (String region : config.getRegionNames()) {
+        for (String region : config.getCellNames()) {
             if (!restoredSites.contains(region)) {
                 cells.put(region, readSurvivingCell(region));
             }
@@ -262,10 +262,10 @@ final class SiteRestorer {
     private void checkRegionsAreConfigured(TopologyRecord logged) {
         Checks.checkInput(
                 logged.getVersion() <= config.topologyVersion()
-                        || config.getRegionNames()
+                        || config.getCellNames()
                                 .containsAll(config.withTopology(LoggedTopology.parseRecord(logged)
                                                 .topology())
-                                        .getRegionNames()),
+                                        .getCellNames()),
                 "cluster.yaml lacks a region of the center's topology. Copy the regions, nodes and version into it from "
                         + logged.getJson());
     }

@@ -90,7 +90,7 @@ final class OperatorLoad implements Closeable {
 
     /** Returns the region node that gets idle connections. */
     static NodeConfig getLoadedRegionNode(ClusterConfig config) {
-        return config.getSiteNodes(config.getRegionNames().getFirst()).getFirst();
+        return config.getSiteNodes(config.getCellNames().getFirst()).getFirst();
     }
 
     List<RequestStream.Summary> listSummaries() {

@@ -110,7 +110,7 @@ final class Probes {
     private void timeEmergency(Samples samples)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         String eventId = "emergency-" + System.currentTimeMillis();
-        List<String> regions = config.getRegionNames();
+        List<String> regions = config.getCellNames();
         CommandArrivals.Recording recording = arrivals.startRecording(eventId);
         long cancelNanos;
         try {

@@ -39,6 +39,13 @@ final class LayoutOptions {
     private List<String> regions;
 
     @Option(
+            names = "--cell-count",
+            paramLabel = "REGION=N",
+            split = ",",
+            description = "Give a region N cells instead of one. A cell is for at most 2.5 million devices.")
+    private Map<String, Integer> cellCounts = new LinkedHashMap<>();
+
+    @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
             description = "The regions' IANA time zone (default without --hosts: this machine's).")
@@ -57,13 +64,13 @@ final class LayoutOptions {
             paramLabel = "N",
             defaultValue = "3",
             showDefaultValue = Visibility.ALWAYS,
-            description = "Voting nodes of each region. Use 6 in production.")
+            description = "Voting nodes of each cell. Use 6 in production.")
     private int votersPerRegion;
 
     @Option(
             names = "--non-voters-per-region",
             paramLabel = "N",
-            description = "Additional nodes of each region that only serve devices.")
+            description = "Additional nodes of each cell that only serve devices.")
     private int nonVotersPerRegion;
 
     @Option(
@@ -78,7 +85,7 @@ final class LayoutOptions {
             names = "--hosts",
             paramLabel = "SITE=HOST,HOST,...",
             description =
-                    "Put a site's voters on these hosts instead of this machine. Give it once for center and once per region; it replaces --regions and the counts of voters.")
+                    "Put a site's voters on these hosts instead of this machine. Give it once for center and once per region; it replaces --regions and the counts of voters. A region's cells divide its hosts in order.")
     private Map<String, String> hostListBySite = new LinkedHashMap<>();
 
     @Option(
@@ -112,7 +119,8 @@ final class LayoutOptions {
                 centerNodeCount,
                 votersPerRegion,
                 nonVotersPerRegion,
-                readingIntervalSeconds);
+                readingIntervalSeconds,
+                cellCounts);
         try {
             if (!hostListBySite.isEmpty() || !nonVoterHostListByRegion.isEmpty()) {
                 Preconditions.checkArgument(

@@ -25,8 +25,7 @@ public final class TopologyPublisher {
      */
     public static OperationResponse publishTopology(ClusterDirectory directory, ClusterConfig config)
             throws IOException {
-        var topology =
-                new Topology(config.topologyVersion() + 1, config.regions(), config.nodes(), config.connectors());
+        Topology topology = config.getTopology().withVersion(config.topologyVersion() + 1);
         OperationResponse response;
         try (var client =
                 OperatorClient.connectToSite(directory, config.getVoters(ClusterConfig.CENTER), RETRY_TIMEOUT)) {

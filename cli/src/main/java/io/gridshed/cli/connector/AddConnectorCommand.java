@@ -61,7 +61,7 @@ final class AddConnectorCommand extends TopologyChangeCommand {
     @Option(
             names = "--process-count",
             paramLabel = "N",
-            description = "The processes to add in each region (default: 1).")
+            description = "The processes to add in each cell (default: 1).")
     private int processCount = 1;
 
     @Option(
@@ -91,10 +91,12 @@ final class AddConnectorCommand extends TopologyChangeCommand {
             ConnectorConfig connector = createConnector(config);
             ConnectorProcess.checkSettings(connector);
             layout.putConnector(connector);
-            for (String region : regions.isEmpty() ? config.getRegionNames() : ImmutableSet.copyOf(regions)) {
+            for (String cell : regions.isEmpty()
+                    ? config.getCellNames()
+                    : config.getCellMap().listCells(ImmutableSet.copyOf(regions))) {
                 layout.addProcesses(
                         name,
-                        region,
+                        cell,
                         processCount,
                         processId -> Files.exists(directory.getSecrets().getConnectorCertificateFile(processId)));
             }

@@ -49,6 +49,7 @@ final class EventText {
                 .addField("End", preview.end())
                 .addField("Hard end", preview.hardEnd())
                 .addField("UNREACHABLE", preview.unreachableRegions())
+                .addField("  cells", preview.unreachableCells())
                 .addField(
                         "Needs --confirm",
                         preview.warnings().stream().map(times::localizeMessage).toList())
@@ -99,6 +100,9 @@ final class EventText {
                 .addField("Hard end", event.hardEnd())
                 .addField("PENDING in", status.pendingRegions())
                 .addField("UNREACHABLE", status.unreachableRegions())
+                .addField("  cells", status.unreachableCells())
+                .addField("LEFT OUT", event.leftOutRegions())
+                .addField("  cells", event.leftOutCells())
                 .printTable(out, times);
         printAlarms(status, out);
         printSteps(event.steps(), out, times);
@@ -118,7 +122,7 @@ final class EventText {
                 "UNCONFIRMED_RELEASES"));
         for (RegionEventStatus region : status.regions()) {
             table.addRow(
-                    region.region(),
+                    region.region() + (region.missingCells().isEmpty() ? "" : " (partial)"),
                     region.isCancelledLocally() ? "cancelled locally" : region.state(),
                     region.shareMw(),
                     region.measuredMw(),
@@ -131,7 +135,9 @@ final class EventText {
                     region.optedOutCount(),
                     region.unconfirmedReleaseCount());
         }
-        status.unreachableRegions()
+        status.unreachableRegions().stream()
+                .filter(region -> status.regions().stream()
+                        .noneMatch(known -> known.region().equals(region)))
                 .forEach(region ->
                         table.addRow(region, "unconfirmed", event.sharesMw().get(region)));
         event.sharesMw().forEach((region, shareMw) -> {
@@ -154,10 +160,10 @@ final class EventText {
         out.println();
         var table = new TextTable(
                 List.of("REGION", "ROUND", "TIME", "TARGET_MW", "MEASURED_MW", "MARGIN_MW", "ADDED", "RELEASED"));
-        for (RegionEventStatus region : status.regions()) {
+        for (RegionEventStatus region : status.listCellStatuses()) {
             for (RoundStatus round : region.rounds()) {
                 table.addRow(
-                        region.region(),
+                        region.cell() == null ? region.region() : region.region() + "/" + region.cell(),
                         round.round(),
                         round.time(),
                         round.targetMw(),

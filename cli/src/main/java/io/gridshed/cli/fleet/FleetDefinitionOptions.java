@@ -52,9 +52,9 @@ final class FleetDefinitionOptions {
                 ? ScenarioFiles.resolveScenario(createDefaultDocument(config), overrides)
                         .scenario()
                 : ScenarioFiles.readScenario(scenarioFile, overrides).scenario();
-        if (!config.getRegionNames().containsAll(scenario.getRegions())) {
+        if (!config.getCellMap().listRegions().containsAll(scenario.getRegions())) {
             throw new InvalidInputException("fleet.region_fractions names %s, but the cluster has the regions %s"
-                    .formatted(scenario.getRegions(), config.getRegionNames()));
+                    .formatted(scenario.getRegions(), config.getCellMap().listRegions()));
         }
         if (scenario.telemetry().intervalSeconds() != config.readingIntervalS()) {
             throw new InvalidInputException(
@@ -65,7 +65,7 @@ final class FleetDefinitionOptions {
     }
 
     private ObjectNode createDefaultDocument(ClusterConfig config) throws IOException {
-        int regionCount = config.getRegionNames().size();
+        int regionCount = config.getCellMap().listRegions().size();
         ObjectNode document = Mappers.YAML
                 .readValue(
                         Resources.toByteArray(
@@ -76,7 +76,8 @@ final class FleetDefinitionOptions {
                 .put("feeder_count", DEFAULT_FEEDERS_PER_REGION * regionCount);
         document.withObject("/telemetry").put("interval_s", config.readingIntervalS());
         document.withObject("/fleet").remove(List.of("region_fractions", "hot_feeders"));
-        config.getRegionNames()
+        config.getCellMap()
+                .listRegions()
                 .forEach(
                         region -> document.withObject("/fleet/region_fractions").put(region, 1.0 / regionCount));
         return document;

@@ -191,8 +191,8 @@ public final class LocalTimes {
         boolean isCenter = current.site().equals(ClusterConfig.CENTER);
         return current.regions().stream()
                 .filter(region -> regions.isEmpty()
-                        ? isCenter || region.region().equals(current.site())
-                        : regions.contains(region.region()))
+                        ? isCenter || region.hasSite(current.site())
+                        : regions.stream().anyMatch(region::hasSite))
                 .map(Session.Region::timeZone)
                 .distinct()
                 .toList();

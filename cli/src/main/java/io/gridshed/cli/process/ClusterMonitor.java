@@ -123,8 +123,9 @@ public final class ClusterMonitor implements AutoCloseable {
         String centerNodeId =
                 config.getSiteNodes(ClusterConfig.CENTER).getFirst().id();
         try {
-            return Objects.requireNonNull(clients.get(centerNodeId)).getHealth().regions().stream()
-                    .anyMatch(health -> health.region().equals(region) && health.state() == CellState.NEEDS_REBUILD);
+            return Objects.requireNonNull(clients.get(centerNodeId)).getHealth().listCells().stream()
+                    .anyMatch(
+                            health -> health.getCellName().equals(region) && health.state() == CellState.NEEDS_REBUILD);
         } catch (ProblemException e) {
             failureByNodeId.put(centerNodeId, e.getProblem().detail());
             return false;

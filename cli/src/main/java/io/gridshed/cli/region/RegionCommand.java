@@ -1,6 +1,7 @@
 package io.gridshed.cli.region;
 
 import io.gridshed.cli.backup.InitCellCommand;
+import io.gridshed.cli.cluster.AddCellCommand;
 import io.gridshed.cli.cluster.AddRegionCommand;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
@@ -22,10 +23,11 @@ import picocli.CommandLine.Parameters;
 /** {@code gridshed region}. */
 @Command(
         name = "region",
-        description = "Show the health of the regions, add one, and rebuild a lost cell.",
+        description = "Show the health of the regions, add a region or a cell, and rebuild a lost cell.",
         subcommands = {
             RegionCommand.ShowStatus.class,
             AddRegionCommand.class,
+            AddCellCommand.class,
             InitCellCommand.class,
             RegionCommand.Rebuild.class,
             RegionCommand.ResetTime.class
@@ -52,17 +54,8 @@ public final class RegionCommand {
                         "LAST_CONTACT"));
                 TextTable details = TextTable.ofFields();
                 for (ClusterHealth.Region region : health.regions()) {
-                    table.addRow(
-                            region.region(),
-                            region.state(),
-                            region.epoch(),
-                            region.deviceCount(),
-                            region.onlineCount(),
-                            region.exemptCount(),
-                            region.optedOutCount(),
-                            region.pendingChangeCount(),
-                            region.pendingEventIds(),
-                            region.lastContact());
+                    addRow(table, region.region(), region);
+                    region.cells().forEach(cell -> addRow(table, "  " + cell.cell(), cell));
                     details.addField(region.region(), region.detail());
                 }
                 table.printTable(out, getTimes());
@@ -71,6 +64,20 @@ public final class RegionCommand {
             boolean isReady =
                     health.regions().stream().allMatch(region -> region.state() == ClusterHealth.CellState.READY);
             return isReady ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+        }
+
+        private static void addRow(TextTable table, String name, ClusterHealth.Region health) {
+            table.addRow(
+                    name,
+                    health.state(),
+                    health.epoch(),
+                    health.deviceCount(),
+                    health.onlineCount(),
+                    health.exemptCount(),
+                    health.optedOutCount(),
+                    health.pendingChangeCount(),
+                    health.pendingEventIds(),
+                    health.lastContact());
         }
     }
 
@@ -93,7 +100,9 @@ public final class RegionCommand {
             name = "rebuild",
             description = "Give a region's empty or restored cell a new epoch, its devices and its exemptions.")
     static final class Rebuild extends ChangeCommand {
-        @Parameters(paramLabel = "REGION")
+        @Parameters(
+                paramLabel = "CELL",
+                description = "The cell. That of a region with one cell has the region's name.")
         private String region = "";
 
         @Option(

@@ -119,7 +119,7 @@ class ArchiveEndToEndTest {
         DurableFiles.linkTree(
                 cluster.directory.getSecrets().directory(), second.getSecrets().directory());
         second.writeConfig(new ClusterLayout(
-                        cluster.config.getRegionNames(), ZoneOffset.UTC, 1, 1, 0, cluster.config.readingIntervalS())
+                        cluster.config.getCellNames(), ZoneOffset.UTC, 1, 1, 0, cluster.config.readingIntervalS())
                 .createConfigOnFreePorts()
                 .withSettings(
                         ArchiveSettings.SECTION,

@@ -214,7 +214,7 @@ class BackupEndToEndTest {
         return cluster.runCli("region status --json")
                 .parseJson()
                 .get("regions")
-                .get(cluster.config.getRegionNames().indexOf(name));
+                .get(cluster.config.getCellNames().indexOf(name));
     }
 
     private void eraseSite(String site) throws IOException {

@@ -94,6 +94,13 @@ public final class InProcessCluster implements Closeable {
                 Map.of("center", timeouts));
     }
 
+    /** Returns the base port for one more node. */
+    static int findFreePorts() throws IOException {
+        return createConfig(List.of("north"), ZoneOffset.UTC, 300)
+                .getNode("north-1")
+                .basePort();
+    }
+
     private static Path initializeCluster(Path dataDirectory, ClusterConfig config) throws IOException {
         ClusterInitializer.initializeCluster(ClusterDirectory.locateCluster(dataDirectory), config);
         return dataDirectory;

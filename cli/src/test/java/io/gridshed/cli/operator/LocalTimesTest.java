@@ -22,8 +22,8 @@ class LocalTimesTest {
             Instant.parse("2026-07-02T00:10:00Z"),
             List.of(),
             List.of(
-                    new Session.Region("north", ZoneId.of("America/Chicago"), List.of()),
-                    new Session.Region("west", ZoneId.of("America/Denver"), List.of()))));
+                    new Session.Region("north", ZoneId.of("America/Chicago"), List.of(), List.of()),
+                    new Session.Region("west", ZoneId.of("America/Denver"), List.of(), List.of()))));
 
     @Test
     void takesATimeOfDayOnTheRegionsDate() {

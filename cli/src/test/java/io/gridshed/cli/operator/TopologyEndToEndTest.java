@@ -51,7 +51,7 @@ class TopologyEndToEndTest {
                                 "", "device_id,home_id,device_type,region,substation,feeder,rated_kw\n", "")));
         cluster.runForJson("device import", file);
 
-        cluster.runForJson("region add west --base-port", findFreePorts());
+        cluster.runForJson("region add west --base-port", InProcessCluster.findFreePorts());
         cluster.startSite("west");
         cluster.awaitRegions();
 
@@ -70,7 +70,8 @@ class TopologyEndToEndTest {
 
     @Test
     void addsANodeToTheLogsWhenItStartsAndKeepsItAfterARestartWithTheOldFile() throws IOException {
-        cluster.runForJson("cluster add-node north-2 --site north --host 127.0.0.1 --base-port", findFreePorts());
+        cluster.runForJson(
+                "cluster add-node north-2 --site north --host 127.0.0.1 --base-port", InProcessCluster.findFreePorts());
         try (var context = NodeContext.openContext(cluster.directory, "north-2")) {
             cluster.directory.writeConfig(cluster.config);
             try (var _ = CellNode.startNode(context)) {
@@ -98,7 +99,13 @@ class TopologyEndToEndTest {
         cluster.stopSite("north");
         NodeConfig lost = cluster.config.getNode("north-1");
         var moved = new NodeConfig(
-                lost.id(), lost.site(), lost.role(), lost.host(), lost.bindHost(), lost.publicHost(), findFreePorts());
+                lost.id(),
+                lost.site(),
+                lost.role(),
+                lost.host(),
+                lost.bindHost(),
+                lost.publicHost(),
+                InProcessCluster.findFreePorts());
         cluster.directory.writeConfig(cluster.config.withNodes(List.of(cluster.config.getNode("center-1"), moved)));
         DurableFiles.deleteTree(cluster.directory.getNodeDirectory("north-1"));
         InProcessCluster.Output restore = cluster.runCli("archive restore --site north");
@@ -113,7 +120,8 @@ class TopologyEndToEndTest {
     @Test
     void refusesAnOutdatedDirectoryAndTheRemovalOfARegion() throws IOException {
         cluster.runForJson(
-                "cluster add-node north-2 --non-voter --site north --host 127.0.0.1 --base-port", findFreePorts());
+                "cluster add-node north-2 --non-voter --site north --host 127.0.0.1 --base-port",
+                InProcessCluster.findFreePorts());
         cluster.directory.writeConfig(cluster.config);
 
         assertThat(cluster.runCli("region add west").err()).contains("already has topology_version=1");
@@ -122,14 +130,8 @@ class TopologyEndToEndTest {
         ClusterConfig other = InProcessCluster.createConfig(List.of("west"), ZoneOffset.UTC, 300);
         cluster.directory.writeConfig(cluster.config.withTopology(new Topology(
                 1, other.regions(), List.of(cluster.config.getNode("center-1"), other.getNode("west-1")))));
-        assertThat(cluster.runCli("cluster apply").err()).contains("a region cannot be removed");
+        assertThat(cluster.runCli("cluster apply").err()).contains("a cell cannot be removed");
         assertThat(cluster.runForJson("cluster topology").findValuesAsText("id"))
                 .containsExactly("center-1", "north-1", "north-2");
-    }
-
-    private static int findFreePorts() throws IOException {
-        return InProcessCluster.createConfig(List.of("north"), ZoneOffset.UTC, 300)
-                .getNode("north-1")
-                .basePort();
     }
 }

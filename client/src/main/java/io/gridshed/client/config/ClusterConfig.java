@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.files.format.Mappers;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formatVersion 1 for a cluster that a release up to 0.3.0 created, else 2. See {@link #getInitialClusterVersion}.
  * @param readingIntervalS the deployment's interval grid, in seconds
+ * @param cells empty if each region is one cell. {@link #listCellConfigs} has them in either case.
  * @param settings overrides of each subsystem's defaults, by section name
  * @param topologyVersion that of the {@link Topology} from which the regions and nodes derive, or 0
  */
@@ -37,6 +39,7 @@ public record ClusterConfig(
         int formatVersion,
         int readingIntervalS,
         List<RegionConfig> regions,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<CellConfig> cells,
         List<NodeConfig> nodes,
         Map<String, JsonNode> settings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorConfig> connectors,
@@ -60,10 +63,14 @@ public record ClusterConfig(
                 "reading_interval_s=%s must divide 3600",
                 readingIntervalS);
         checkArgument(regions != null && !regions.isEmpty(), "regions must list at least one region");
+        List<CellConfig> allCells = listCellConfigs(regions, cells == null ? List.of() : List.copyOf(cells));
         checkArgument(
-                regions.size() <= DeviceKeyDeriver.MAX_REGION_COUNT,
-                "regions may list at most %s regions",
+                allCells.size() <= DeviceKeyDeriver.MAX_REGION_COUNT,
+                "regions may list at most %s regions, with as many cells in all",
                 DeviceKeyDeriver.MAX_REGION_COUNT);
+        checkCells(regions, allCells);
+        // Release 0.3.0 refuses the key, so it is written only where it says something.
+        cells = allCells.equals(listCellConfigs(regions, List.of())) ? List.of() : allCells;
         checkArgument(nodes != null, "nodes is required");
         regions = List.copyOf(regions);
         nodes = List.copyOf(nodes);
@@ -75,38 +82,60 @@ public record ClusterConfig(
                     section,
                     SETTINGS_SECTIONS);
         }
-        checkTopology(regions, nodes);
+        checkTopology(allCells, nodes);
         connectors = connectors == null ? List.of() : List.copyOf(connectors);
-        checkConnectors(regions, nodes, connectors);
-        for (RegionConfig region : regions) {
-            var _ = createNodeList(nodes, region.name());
+        checkConnectors(allCells, nodes, connectors);
+        for (CellConfig cell : allCells) {
+            var _ = createNodeList(nodes, cell.name());
         }
     }
 
-    /** Creates a cluster without connectors. */
+    /** Creates a cluster without connectors, in which each region is one cell. */
     public ClusterConfig(
             int formatVersion,
             int readingIntervalS,
             List<RegionConfig> regions,
             List<NodeConfig> nodes,
             Map<String, JsonNode> settings) {
-        this(formatVersion, readingIntervalS, regions, nodes, settings, List.of(), 0);
+        this(formatVersion, readingIntervalS, regions, List.of(), nodes, settings, List.of(), 0);
     }
 
-    /** Returns the region's position, which selects its device secret and so must never change. */
-    public int getRegionIndex(String name) {
-        return regions.indexOf(getRegion(name));
+    /** Returns every cell, also if {@link #cells} is empty. */
+    public List<CellConfig> listCellConfigs() {
+        return listCellConfigs(regions, cells);
+    }
+
+    private static List<CellConfig> listCellConfigs(List<RegionConfig> regions, List<CellConfig> cells) {
+        return cells.isEmpty() ? CellMap.createCells(Lists.transform(regions, RegionConfig::name), Map.of()) : cells;
     }
 
     @JsonIgnore
-    public List<String> getRegionNames() {
-        return regions.stream().map(RegionConfig::name).toList();
+    public CellMap getCellMap() {
+        return new CellMap(listCellConfigs());
     }
 
-    /** Returns {@link #CENTER} and then the regions. */
+    @JsonIgnore
+    public List<String> getCellNames() {
+        return listCellConfigs().stream().map(CellConfig::name).toList();
+    }
+
+    /** Returns the cell's position, which selects its device secret and so must never change. */
+    public int getCellIndex(String cell) {
+        int index = getCellNames().indexOf(cell);
+        if (index < 0) {
+            throw new InvalidInputException("unknown cell '" + cell + "'; expected one of " + getCellNames());
+        }
+        return index;
+    }
+
+    public RegionConfig getRegionOfCell(String cell) {
+        return getRegion(listCellConfigs().get(getCellIndex(cell)).region());
+    }
+
+    /** Returns {@link #CENTER} and then the cells. */
     @JsonIgnore
     public List<String> getSiteNames() {
-        List<String> sites = new ArrayList<>(getRegionNames());
+        List<String> sites = new ArrayList<>(getCellNames());
         sites.addFirst(CENTER);
         return sites;
     }
@@ -126,11 +155,11 @@ public record ClusterConfig(
         return regions.stream()
                 .filter(region -> region.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new InvalidInputException(
-                        "unknown region '" + name + "'; expected one of " + getRegionNames()));
+                .orElseThrow(() -> new InvalidInputException("unknown region '" + name + "'; expected one of "
+                        + getCellMap().listRegions()));
     }
 
-    /** Throws {@link InvalidInputException} unless {@code site} is the center or a region. */
+    /** Throws {@link InvalidInputException} unless {@code site} is the center or a cell. */
     public void checkSite(String site) {
         if (!getSiteNames().contains(site)) {
             throw new InvalidInputException("--site=" + site + " must be one of " + getSiteNames());
@@ -180,17 +209,17 @@ public record ClusterConfig(
         Map<String, JsonNode> newSettings = new TreeMap<>(settings);
         newSettings.put(section, Mappers.JSON.valueToTree(value));
         return new ClusterConfig(
-                formatVersion, readingIntervalS, regions, nodes, newSettings, connectors, topologyVersion);
+                formatVersion, readingIntervalS, regions, cells, nodes, newSettings, connectors, topologyVersion);
     }
 
     public ClusterConfig withNodes(List<NodeConfig> newNodes) {
         return new ClusterConfig(
-                formatVersion, readingIntervalS, regions, newNodes, settings, connectors, topologyVersion);
+                formatVersion, readingIntervalS, regions, cells, newNodes, settings, connectors, topologyVersion);
     }
 
     public ClusterConfig withConnectors(List<ConnectorConfig> newConnectors) {
         return new ClusterConfig(
-                formatVersion, readingIntervalS, regions, nodes, settings, newConnectors, topologyVersion);
+                formatVersion, readingIntervalS, regions, cells, nodes, settings, newConnectors, topologyVersion);
     }
 
     public ClusterConfig withTopology(Topology topology) {
@@ -198,6 +227,7 @@ public record ClusterConfig(
                 formatVersion,
                 readingIntervalS,
                 topology.regions(),
+                topology.cells(),
                 topology.nodes(),
                 settings,
                 topology.connectors(),
@@ -206,7 +236,7 @@ public record ClusterConfig(
 
     @JsonIgnore
     public Topology getTopology() {
-        return new Topology(topologyVersion, regions, nodes, connectors);
+        return new Topology(topologyVersion, regions, cells, nodes, connectors);
     }
 
     /** Returns a copy in which each site's nodes are assigned to {@code zones} in turn, or this if that is empty. */
@@ -244,10 +274,38 @@ public record ClusterConfig(
                 value);
     }
 
-    private static void checkTopology(List<RegionConfig> regions, List<NodeConfig> nodes) {
-        Set<String> sites = new HashSet<>(Set.of(CENTER));
+    private static void checkCells(List<RegionConfig> regions, List<CellConfig> cells) {
+        Set<String> regionNames = new HashSet<>();
         for (RegionConfig region : regions) {
-            checkArgument(sites.add(region.name()), "region %s is listed twice", region.name());
+            checkArgument(regionNames.add(region.name()), "region %s is listed twice", region.name());
+            List<String> names = cells.stream()
+                    .filter(cell -> cell.region().equals(region.name()))
+                    .map(CellConfig::name)
+                    .toList();
+            checkArgument(
+                    names.size() > 1 || names.equals(List.of(region.name())),
+                    "region %s has cells=%s, but needs several cells or one with its own name",
+                    region.name(),
+                    names);
+        }
+        for (CellConfig cell : cells) {
+            checkArgument(
+                    regionNames.contains(cell.region()),
+                    "cell %s: region=%s is not listed",
+                    cell.name(),
+                    cell.region());
+            checkArgument(
+                    cell.name().equals(cell.region()) || !regionNames.contains(cell.name()),
+                    "cell %s of region=%s has the name of another region",
+                    cell.name(),
+                    cell.region());
+        }
+    }
+
+    private static void checkTopology(List<CellConfig> cells, List<NodeConfig> nodes) {
+        Set<String> sites = new HashSet<>(Set.of(CENTER));
+        for (CellConfig cell : cells) {
+            checkArgument(sites.add(cell.name()), "cell %s is listed twice", cell.name());
         }
         Set<String> nodeIds = new HashSet<>();
         for (NodeConfig node : nodes) {
@@ -273,7 +331,7 @@ public record ClusterConfig(
     }
 
     private static void checkConnectors(
-            List<RegionConfig> regions, List<NodeConfig> nodes, List<ConnectorConfig> connectors) {
+            List<CellConfig> cells, List<NodeConfig> nodes, List<ConnectorConfig> connectors) {
         Set<String> names = new HashSet<>();
         Set<String> processIds =
                 new HashSet<>(nodes.stream().map(NodeConfig::id).toList());
@@ -282,7 +340,7 @@ public record ClusterConfig(
             for (ConnectorProcessConfig process : connector.processes()) {
                 checkArgument(processIds.add(process.id()), "id=%s names two processes", process.id());
                 checkArgument(
-                        regions.stream().anyMatch(region -> region.name().equals(process.region())),
+                        cells.stream().anyMatch(cell -> cell.name().equals(process.region())),
                         "process %s: region=%s is not listed",
                         process.id(),
                         process.region());

@@ -97,7 +97,7 @@ public record ClusterSecrets(Path directory) {
 
     /** Reads the secrets from which {@code region} derives the keys that were issued for it. */
     public List<Secret> readDeviceSecrets(ClusterConfig config, String region) {
-        return KeyFiles.readSecrets(getDeviceSecretFile(), DeviceKeyDeriver.getHolder(config.getRegionIndex(region)));
+        return KeyFiles.readSecrets(getDeviceSecretFile(), DeviceKeyDeriver.getHolder(config.getCellIndex(region)));
     }
 
     /** Reads the secrets that authenticate bearer tokens, oldest first. */

@@ -2,6 +2,7 @@ package io.gridshed.client.operator;
 
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.registry.device.ExpiryEnforcer;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param region the region that owns the device, or that owned it last
  * @param destinationRegion where the device is moving, or has moved
+ * @param cell like {@code destinationCell}, present if that region has several cells
  * @param meterMinKw with {@code meterMaxKw}, the range of plausible power: as enrolled, or else the default
  * @param expiryEnforcer who ends a curtailment at its expiry, and whose confirmation the cell gets
  * @param comfortMin degrees Celsius, or percent for a battery or EV charger; absent for the appliance's own limit
@@ -40,7 +42,45 @@ public record DeviceDetails(
         @Nullable Double comfortMin,
         @Nullable Double comfortMax,
         int keyGeneration,
-        @Nullable Live live) {
+        @Nullable Live live,
+        @Nullable String cell,
+        @Nullable String destinationCell) {
+    /** Returns these details, whose names are those of cells, with the regions that operators name. */
+    public DeviceDetails nameRegions(CellMap cellMap) {
+        return new DeviceDetails(
+                deviceId,
+                cellMap.getRegion(region),
+                enrollment,
+                destinationRegion == null ? null : cellMap.getRegion(destinationRegion),
+                deviceType,
+                ratedKw,
+                metering,
+                refreshS,
+                meterMinKw,
+                meterMaxKw,
+                homeId,
+                substation,
+                feeder,
+                program,
+                connector,
+                vendorGroup,
+                expiryEnforcer,
+                comfortMin,
+                comfortMax,
+                keyGeneration,
+                live == null
+                        ? null
+                        : live.createCopy(
+                                live.powerKw,
+                                live.exemptions,
+                                live.commands,
+                                live.missingHistoryRegions.stream()
+                                        .map(cellMap::getRegion)
+                                        .distinct()
+                                        .toList()),
+                cellMap.findVisibleName(region),
+                destinationRegion == null ? null : cellMap.findVisibleName(destinationRegion));
+    }
 
     /** Removes what {@code role} may not read. */
     public DeviceDetails redactFor(Role role) {
@@ -65,7 +105,9 @@ public record DeviceDetails(
                 comfortMin,
                 comfortMax,
                 keyGeneration,
-                live == null ? null : live.redactFor(role));
+                live == null ? null : live.redactFor(role),
+                cell,
+                destinationCell);
     }
 
     public enum Enrollment {
@@ -107,6 +149,20 @@ public record DeviceDetails(
             boolean isDisqualified) {
 
         private Live redactFor(Role role) {
+            return createCopy(
+                    role.hasPermission(Permission.READ_DEVICE_POWER) ? powerKw : null,
+                    exemptions != null && role.hasPermission(Permission.READ_EXEMPTIONS)
+                            ? Exemption.redactAll(exemptions, role)
+                            : null,
+                    commands.stream().map(command -> command.redactFor(role)).toList(),
+                    missingHistoryRegions);
+        }
+
+        private Live createCopy(
+                @Nullable Double newPowerKw,
+                @Nullable List<Exemption> newExemptions,
+                List<Command> newCommands,
+                List<String> newMissingRegions) {
             return new Live(
                     epoch,
                     index,
@@ -115,14 +171,12 @@ public record DeviceDetails(
                     expiresAt,
                     isConfirmed,
                     lastHeard,
-                    role.hasPermission(Permission.READ_DEVICE_POWER) ? powerKw : null,
+                    newPowerKw,
                     isOptedOutLocally,
-                    exemptions != null && role.hasPermission(Permission.READ_EXEMPTIONS)
-                            ? Exemption.redactAll(exemptions, role)
-                            : null,
+                    newExemptions,
                     seasonEventCount,
-                    commands.stream().map(command -> command.redactFor(role)).toList(),
-                    missingHistoryRegions,
+                    newCommands,
+                    newMissingRegions,
                     effectiveAt,
                     curtailment,
                     exclusion,

@@ -1,8 +1,13 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Iterables;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan absent if a region stopped answering during the preview
  * @param deviceCount the devices needed at the start
  * @param homeCount an estimate of the homes of those devices
+ * @param unreachableRegions those that are cut off, wholly or in {@code unreachableCells}. The sums and {@code regions} omit that part.
  * @param warnings reasons for which creating the event needs {@code confirm}
  * @param event as it would be created. Its identifier is empty unless the request has one.
  * @param hasFeederWindow whether feeder limits have lengthened the restore window, which only their devices then use
@@ -40,7 +46,10 @@ public record EventPreview(
         List<String> warnings,
         EventSummary event,
         boolean hasFeederWindow,
-        @Nullable Double approvalTotalMw) {
+        @Nullable Double approvalTotalMw,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> unreachableCells) {
     /**
      * One region's quote.
      *
@@ -56,5 +65,29 @@ public record EventPreview(
             double unmeasuredFraction,
             long candidateCount,
             long deviceCount,
-            long homeCount) {}
+            long homeCount) {
+        /** Adds the quote of another cell of the region. */
+        public Region addQuote(Region other) {
+            double sumMw = Megawatts.addValues(capacityMw, other.capacityMw);
+            return new Region(
+                    region,
+                    timeZone,
+                    Megawatts.addValues(shareMw, other.shareMw),
+                    sumMw,
+                    IntStream.range(0, Math.max(hourlyCapacityMw.size(), other.hourlyCapacityMw.size()))
+                            .mapToObj(hour -> Megawatts.addValues(
+                                    Iterables.get(hourlyCapacityMw, hour, 0.0),
+                                    Iterables.get(other.hourlyCapacityMw, hour, 0.0)))
+                            .toList(),
+                    sumMw > 0
+                            ? Math.min(
+                                    1,
+                                    (unmeasuredFraction * capacityMw + other.unmeasuredFraction * other.capacityMw)
+                                            / sumMw)
+                            : Math.max(unmeasuredFraction, other.unmeasuredFraction),
+                    candidateCount + other.candidateCount,
+                    deviceCount + other.deviceCount,
+                    homeCount + other.homeCount);
+        }
+    }
 }

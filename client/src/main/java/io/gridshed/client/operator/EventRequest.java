@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rampInS seconds before a scheduled start over which the shed rises to the target; 0 if absent
  * @param priority an event displaces events of a lower priority; {@link #DEFAULT_PRIORITY} if absent
  * @param confirm accepts a target far above capacity, a very long event, or a limit that cannot be met
- * @param expectedRegions the regions of a preview; a creation is refused if other regions would take part
+ * @param expectedRegions the regions of a preview that were not unreachable; a creation is refused if others would take part with all their cells
  * @param steps in place of {@code targetMw} and {@code start}. A last step of 0 MW can stand for the end.
  * @param maxReboundMw the most by which the load may exceed its baseline after the end
  * @param maxRampMwPerMinute the most load that may return in a minute, also at a cancel

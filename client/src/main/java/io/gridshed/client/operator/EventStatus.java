@@ -1,9 +1,11 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param commandLimitPercent the limit on commanded load, as a percentage of the target
  * @param alarms those that any region has
  * @param pendingRegions regions that have not confirmed the newest revision
- * @param unreachableRegions regions that did not answer, whose figures are missing from the sums
+ * @param unreachableRegions regions that did not answer, wholly or in {@code unreachableCells}, whose figures are missing from the sums
  * @param ageMs of the oldest region's figures; 0 unless the request has {@code max_age_ms}
  */
 public record EventStatus(
@@ -41,4 +43,14 @@ public record EventStatus(
         List<String> pendingRegions,
         List<String> unreachableRegions,
         long ageMs,
-        List<RegionEventStatus> regions) {}
+        List<RegionEventStatus> regions,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> unreachableCells) {
+    /** Returns the state of each cell that has answered. Only these have rounds. */
+    public List<RegionEventStatus> listCellStatuses() {
+        return regions.stream()
+                .flatMap(region -> region.cells().isEmpty() ? Stream.of(region) : region.cells().stream())
+                .toList();
+    }
+}

@@ -2,12 +2,18 @@ package io.gridshed.client.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.dispatch.RoundSchedule;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *     revision, it is no earlier than the hard end that the region follows. An offline device stops at its expiry.
  * @param rampInS seconds before the start over which the shed rises to the target
  * @param sharesMw each region's part of the target
- * @param leftOutRegions regions of the scope without a share: cut off when the scope was set
- * @param locallyCancelledRegions regions that have reported a cancel at their own API to the center
+ * @param leftOutRegions regions of the scope without a share: cut off when the scope was set, wholly or in {@code leftOutCells}
+ * @param locallyCancelledRegions regions whose every cell has reported a cancel at its own API to the center
+ * @param cellSharesMw for each region of several cells, how they divide its share
  * @param steps absent if the target is constant
  * @param earliestCommand no device acts before it: the start, less the ramp-in or the longest lead of slow appliances, and less any pre-cooling
  */
@@ -42,7 +49,13 @@ public record EventSummary(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> locallyCancelledRegions,
         @Nullable List<TargetStep> steps,
         @Nullable LoadShape loadShape,
-        Instant earliestCommand) {
+        Instant earliestCommand,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Map<String, Double>> cellSharesMw,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> leftOutCells) {
     /** Derives {@code earliestCommand} from the other values. */
     public EventSummary(
             String eventId,
@@ -80,7 +93,47 @@ public record EventSummary(
                 locallyCancelledRegions,
                 steps,
                 loadShape,
-                computeEarliestCommand(start, rampInS, requireNonNullElse(loadShape, LoadShape.NONE)));
+                computeEarliestCommand(start, rampInS, requireNonNullElse(loadShape, LoadShape.NONE)),
+                Map.of(),
+                List.of());
+    }
+
+    /** Returns this summary, whose names are those of cells, with the regions that operators name. */
+    public EventSummary groupByRegion(CellMap cellMap) {
+        List<String> namedCells = scope.regions();
+        return new EventSummary(
+                eventId,
+                name,
+                state,
+                revision,
+                new Scope(
+                        namedCells == null
+                                ? null
+                                : namedCells.stream()
+                                        .map(cellMap::getRegion)
+                                        .distinct()
+                                        .toList(),
+                        scope.substations(),
+                        scope.feeders(),
+                        scope.deviceTypes(),
+                        scope.programs()),
+                targetMw,
+                start,
+                end,
+                hardEnd,
+                restoreWindowS,
+                rampInS,
+                priority,
+                cellMap.sumByRegion(sharesMw, Megawatts::addValues),
+                cellMap.listRegions(leftOutRegions),
+                cellMap.listRegionsExcept(
+                        locallyCancelledRegions,
+                        Sets.difference(sharesMw.keySet(), Set.copyOf(locallyCancelledRegions))),
+                steps,
+                loadShape,
+                earliestCommand,
+                ImmutableMap.copyOf(Maps.filterKeys(cellMap.groupByRegion(sharesMw), cellMap::isSplit)),
+                cellMap.listVisibleNames(leftOutRegions));
     }
 
     private static Instant computeEarliestCommand(Instant start, long rampInS, LoadShape shape) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The highest target that an event of {@code durationS} holds, from each of the next 48 whole hours.
  *
  * @param hours the sums over {@code regions}, whose errors count as fully correlated
- * @param unreachableRegions those that the sums omit
+ * @param unreachableRegions those that the sums omit, because one of their cells has not answered
  */
 public record Forecast(long durationS, List<Hour> hours, List<Region> regions, List<String> unreachableRegions) {
     public static final String PATH = "/v1/forecast";

@@ -2,6 +2,10 @@ package io.gridshed.client.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.http.StatusCodeProvider;
@@ -18,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param requestId the idempotency key
  * @param detail why the request was refused or its outcome is unknown, or a warning
  * @param event the event as this request left it
- * @param refusedRegions regions that were cut off, and therefore take no part in the event
+ * @param effectiveRegions regions in which every cell that the request concerns has the change
+ * @param refusedRegions regions that were cut off, and therefore take no part in the event, or only without {@code refusedCells}
+ * @param effectiveCells like the other two lists of cells, only those of regions that have several
  * @param stoppedEventState present if the event that this request created or amended has since ended or been cancelled
  * @param effectiveAt of an acknowledged move: from this time on, the destination owns the readings of all its devices, and can select them
  * @param approvalId present while the request is pending because a second person must approve it
@@ -34,7 +40,16 @@ public record OperationResponse(
         List<String> refusedRegions,
         @Nullable EventState stoppedEventState,
         @Nullable Instant effectiveAt,
-        @Nullable String approvalId)
+        @Nullable String approvalId,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> effectiveCells,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> pendingCells,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> refusedCells)
         implements StatusCodeProvider {
 
     public OperationResponse(
@@ -57,7 +72,10 @@ public record OperationResponse(
                 refusedRegions,
                 null,
                 null,
-                null);
+                null,
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     /** Returns this response with the warning that its event is now in {@code state}, in which it no longer runs. */
@@ -75,31 +93,68 @@ public record OperationResponse(
                 refusedRegions,
                 state,
                 effectiveAt,
-                approvalId);
+                approvalId,
+                effectiveCells,
+                pendingCells,
+                refusedCells);
     }
 
-    /** Returns this response with {@code regions} pending, because their equipment has yet to confirm a release. */
-    public OperationResponse withUnreleasedEquipment(List<String> regions) {
-        if (regions.isEmpty()) {
+    /** Returns this response, whose lists name cells, with the regions that operators name. It leaves {@link #event} as it is. */
+    public OperationResponse groupByRegion(CellMap cellMap) {
+        List<String> unchangedCells = Stream.concat(
+                        pendingRegions.stream(), cellMap.listVisibleNames(refusedRegions).stream())
+                .toList();
+        return new OperationResponse(
+                outcome,
+                requestId,
+                detail,
+                event,
+                exemptionId,
+                cellMap.listRegionsExcept(effectiveRegions, unchangedCells),
+                cellMap.listRegions(pendingRegions),
+                cellMap.listRegions(refusedRegions),
+                stoppedEventState,
+                effectiveAt,
+                approvalId,
+                cellMap.listVisibleNames(effectiveRegions),
+                cellMap.listVisibleNames(pendingRegions),
+                cellMap.listVisibleNames(refusedRegions));
+    }
+
+    public List<String> listEffectiveCells(CellMap cellMap) {
+        return cellMap.listNamedCells(effectiveRegions, effectiveCells);
+    }
+
+    public List<String> listPendingCells(CellMap cellMap) {
+        return cellMap.listNamedCells(pendingRegions, pendingCells);
+    }
+
+    public List<String> listRefusedCells(CellMap cellMap) {
+        return cellMap.listNamedCells(refusedRegions, refusedCells);
+    }
+
+    /** Returns this response with {@code cells} pending, because their equipment has yet to confirm a release. */
+    public OperationResponse withUnreleasedEquipment(List<String> cells, CellMap cellMap) {
+        if (cells.isEmpty()) {
             return this;
         }
         return new OperationResponse(
-                Outcome.PENDING,
-                requestId,
-                describeUnreleasedEquipment(regions) + (detail == null ? "" : " " + detail),
-                event,
-                exemptionId,
-                effectiveRegions.stream()
-                        .filter(region -> !regions.contains(region))
-                        .toList(),
-                Stream.concat(pendingRegions.stream(), regions.stream())
-                        .sorted()
-                        .toList(),
-                refusedRegions);
+                        Outcome.PENDING,
+                        requestId,
+                        describeUnreleasedEquipment(cells, cellMap) + (detail == null ? "" : " " + detail),
+                        event,
+                        exemptionId,
+                        listEffectiveCells(cellMap).stream()
+                                .filter(cell -> !cells.contains(cell))
+                                .toList(),
+                        Stream.concat(listPendingCells(cellMap).stream(), cells.stream())
+                                .toList(),
+                        listRefusedCells(cellMap))
+                .groupByRegion(cellMap);
     }
 
-    public static String describeUnreleasedEquipment(List<String> regions) {
-        return "Committed, but regions=" + regions
+    public static String describeUnreleasedEquipment(List<String> cells, CellMap cellMap) {
+        return "Committed, but " + cellMap.describeCells(cells)
                 + " do not answer, or have a charger or a vendor that has yet to confirm a release before its lease expires. Repeat the request to check.";
     }
 
@@ -115,7 +170,10 @@ public record OperationResponse(
                 refusedRegions,
                 stoppedEventState,
                 effectiveAt,
-                approvalId);
+                approvalId,
+                effectiveCells,
+                pendingCells,
+                refusedCells);
     }
 
     public OperationResponse withEffectiveAt(Instant time) {
@@ -130,7 +188,10 @@ public record OperationResponse(
                 refusedRegions,
                 stoppedEventState,
                 time,
-                approvalId);
+                approvalId,
+                effectiveCells,
+                pendingCells,
+                refusedCells);
     }
 
     /** Returns a response for a request that took no known effect. */

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of the operator API that fails over between the nodes of one site. Thread-safe; every call blocks.
@@ -218,8 +219,16 @@ public final class OperatorClient implements AutoCloseable {
     /** Streams the devices that one round added and released. */
     public void readRoundDevices(String eventId, String region, int round, RoundDeviceConsumer consumer)
             throws IOException {
-        var request =
-                ApiRequest.createRequest("GET", "/v1/events/{}/regions/{}/rounds/{}/devices", eventId, region, round);
+        readRoundDevices(eventId, region, /* cell= */ null, round, consumer);
+    }
+
+    /** @param cell required if {@code region} has several */
+    public void readRoundDevices(
+            String eventId, String region, @Nullable String cell, int round, RoundDeviceConsumer consumer)
+            throws IOException {
+        var request = ApiRequest.createRequest(
+                        "GET", "/v1/events/{}/regions/{}/rounds/{}/devices", eventId, region, round)
+                .withQuery("cell", cell);
         try (var reader =
                 CsvReader.openReader(openResponse(request), request.target(), List.of("device_id", "change"))) {
             Column deviceId = reader.getColumn("device_id");

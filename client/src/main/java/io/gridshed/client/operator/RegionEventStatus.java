@@ -1,12 +1,18 @@
 package io.gridshed.client.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One region's live state of an event.
+ * The live state of an event in one region, or in one cell of a region that has several.
+ *
+ * <p>Such a region has the sums over {@code cells}. Rounds and rebound measurements are not synchronized, so only its cells have them.
  *
  * @param isCancelledLocally whether an operator cancelled it at the region's own API
  * @param measuredMw the shed against the control group, negative during a rebound; absent while it is unknown or out of date
@@ -30,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * @param unobservedCount assigned devices and unconfirmed releases whose state is unknown, because both nodes that observe them are down
  * @param plan absent unless the event runs and its shed is known
  * @param rebound the measurements since the last round
+ * @param cell present in the elements of {@code cells}
+ * @param cells empty if the region has one cell
+ * @param missingCells cells that have a share and gave no state. Unless this is empty, the counts are partial and the measurement is absent.
  */
 public record RegionEventStatus(
         String region,
@@ -60,4 +69,54 @@ public record RegionEventStatus(
         @Nullable Plan plan,
         @Nullable LoadReturn loadReturn,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<ReboundMeasurement> rebound,
-        List<RoundStatus> rounds) {}
+        List<RoundStatus> rounds,
+        @Nullable String cell,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RegionEventStatus> cells,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> missingCells) {
+    /** Returns the name of the cell that an element of {@link EventStatus#listCellStatuses} describes. */
+    @JsonIgnore
+    public String getCellName() {
+        return requireNonNullElse(cell, region);
+    }
+
+    /** Returns this state, which has the name of its cell as the region, as that of a cell of {@code parentRegion}. */
+    public RegionEventStatus asCellOf(String parentRegion) {
+        return new RegionEventStatus(
+                parentRegion,
+                state,
+                isCancelledLocally,
+                revision,
+                shareMw,
+                measuredMw,
+                marginMw,
+                unobservedMw,
+                measurementAgeMs,
+                silentFraction,
+                capacityMw,
+                estimatedMw,
+                settlingMw,
+                shortfallMw,
+                commandedMw,
+                commandLimitMw,
+                alarms,
+                selectedCount,
+                assignedCount,
+                assignedHomeCount,
+                confirmedCount,
+                curtailedCount,
+                optedOutCount,
+                unconfirmedReleaseCount,
+                unobservedCount,
+                plan,
+                loadReturn,
+                rebound,
+                rounds,
+                region,
+                cells,
+                missingCells);
+    }
+}

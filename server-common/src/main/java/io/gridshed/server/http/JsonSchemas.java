@@ -1,5 +1,6 @@
 package io.gridshed.server.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -60,7 +61,8 @@ final class JsonSchemas {
             JavaType componentType =
                     Mappers.JSON.getTypeFactory().resolveMemberType(component.getGenericType(), type.getBindings());
             properties.set(key, getSchema(componentType));
-            if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+            if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)
+                    && !component.getAccessor().isAnnotationPresent(JsonInclude.class)) {
                 schema.withArrayProperty("required").add(key);
             }
         }

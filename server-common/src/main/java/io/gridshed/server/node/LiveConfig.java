@@ -82,7 +82,7 @@ public final class LiveConfig {
     public void forEachRegion(Consumer<String> listener) {
         Set<String> knownRegions = new HashSet<>();
         addListener(newConfig ->
-                newConfig.getRegionNames().stream().filter(knownRegions::add).forEach(listener));
+                newConfig.getCellNames().stream().filter(knownRegions::add).forEach(listener));
     }
 
     /** Adopts {@code topology}, if it is newer and lists {@code node} at the address at which it runs. */

@@ -116,7 +116,8 @@ public record NodeContext(
 
     /** Returns the region of a cell node. */
     public RegionConfig getRegion() {
-        return config().getRegion(node.site());
+        RegionConfig region = config().getRegionOfCell(node.site());
+        return new RegionConfig(node.site(), region.timeZone(), region.holidays());
     }
 
     /** Returns the other nodes of this node's site, voters or not. */

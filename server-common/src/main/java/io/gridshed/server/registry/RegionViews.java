@@ -104,7 +104,10 @@ public final class RegionViews {
                                 getShedMw(rebound),
                                 getMarginMw(rebound)))
                         .toList(),
-                status.getRoundsList().stream().map(RegionViews::describeRound).toList());
+                status.getRoundsList().stream().map(RegionViews::describeRound).toList(),
+                /* cell= */ null,
+                List.of(),
+                List.of());
     }
 
     /** Returns the state of a cell that answers, taking it to be the registered one. */
@@ -188,7 +191,9 @@ public final class RegionViews {
                 device.getComfortMinimumTenths() == 0 ? null : device.getComfortMinimumTenths() / 10.0,
                 device.getComfortMaximumTenths() == 0 ? null : device.getComfortMaximumTenths() / 10.0,
                 device.getKeyGeneration(),
-                status == null ? null : describeLiveState(status));
+                status == null ? null : describeLiveState(status),
+                /* cell= */ null,
+                /* destinationCell= */ null);
     }
 
     /** Describes a restriction as the center knows it. */

@@ -1,10 +1,13 @@
 package io.gridshed.server.registry;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
@@ -19,15 +22,19 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.http.SearchText;
 import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** The routes that read devices, homes and exemptions. They remove what the caller's role may not read. */
+/** The routes that read devices, homes and exemptions. The reader names cells, and they name the regions.
+ * They remove what the caller's role may not read. */
 public final class RegistryRoutes {
     /** Each device takes a call to its region. A larger group is a placeholder in the {@code home_id} column. */
     private static final int MAX_HOME_DEVICE_COUNT = 1000;
@@ -36,20 +43,20 @@ public final class RegistryRoutes {
 
     private final RegistryReader registry;
 
-    private RegistryRoutes(RegistryReader registry) {
+    private final Supplier<CellMap> getCellMap;
+
+    private RegistryRoutes(RegistryReader registry, Supplier<CellMap> getCellMap) {
+        this.getCellMap = getCellMap;
         this.registry = registry;
     }
 
-    public static List<Route> createRoutes(RegistryReader registry) {
-        var routes = new RegistryRoutes(registry);
+    public static List<Route> createRoutes(RegistryReader registry, Supplier<CellMap> getCellMap) {
+        var routes = new RegistryRoutes(registry, getCellMap);
         return List.of(
                 defineDeviceList("/v1/devices", "List the enrolled devices, without their live state")
                         .respondWithPage(DeviceDetails.class, routes::listDevices),
                 defineDeviceList("/v1/device-exports", "Export the enrolled devices as a device file")
-                        .respondWithStream(
-                                MediaTypes.CSV,
-                                (request, output) ->
-                                        DeviceFileWriter.writeDevices(routes.streamDevices(request, 0), output)),
+                        .respondWithStream(MediaTypes.CSV, (request, output) -> routes.exportDevices(request, output)),
                 Route.defineRoute(
                                 "GET",
                                 "/v1/devices/{device_id}",
@@ -57,7 +64,7 @@ public final class RegistryRoutes {
                                 "Read a device with its live state and commands")
                         .respondWithJson(
                                 DeviceDetails.class,
-                                request -> registry.getDevice(request.getPathParameter("device_id"))
+                                request -> routes.getDevice(request.getPathParameter("device_id"))
                                         .redactFor(request.getPrincipal().role())),
                 Route.defineRoute(
                                 "GET",
@@ -96,14 +103,29 @@ public final class RegistryRoutes {
                 .addQueryParameter(SearchText.PARAMETER, "Part of a device_id or home_id, in any letter case.");
     }
 
+    private DeviceDetails getDevice(String deviceId) {
+        return registry.getDevice(deviceId).nameRegions(getCellMap.get());
+    }
+
+    private void exportDevices(Request request, OutputStream output) throws IOException {
+        CellMap cellMap = getCellMap.get();
+        DeviceFileWriter.writeDevices(
+                streamDevices(request, 0)
+                        .map(device -> new EnrolledDevice(
+                                device.index(), cellMap.getRegion(device.region()), device.record())),
+                output);
+    }
+
     private Page<DeviceDetails> listDevices(Request request) {
+        CellMap cellMap = getCellMap.get();
         PageRequest page = request.getPageRequest();
         return Page.collectPage(
                 streamDevices(request, Ints.saturatedCast(page.getNumericCursor(0))),
                 page.limit(),
                 device -> Integer.toString(device.index() + 1),
                 device -> RegionViews.describeDevice(
-                        device.record(), device.region(), DeviceDetails.Enrollment.ENROLLED, "", null));
+                                device.record(), device.region(), DeviceDetails.Enrollment.ENROLLED, "", null)
+                        .nameRegions(cellMap));
     }
 
     private Stream<EnrolledDevice> streamDevices(Request request, int startIndex) {
@@ -125,13 +147,18 @@ public final class RegistryRoutes {
         List<String> regions = request.getQueryParameters("region").stream()
                 .map(Ascii::toLowerCase)
                 .toList();
+        CellMap cellMap = getCellMap.get();
+        List<String> knownRegions = registry.listRegions().stream()
+                .map(cellMap::getRegion)
+                .distinct()
+                .toList();
         for (String region : regions) {
             Checks.checkInput(
-                    registry.listRegions().contains(region),
+                    knownRegions.contains(region),
                     "region='%s' is not one of %s"
-                            .formatted(InvalidInputException.truncateValue(region), registry.listRegions()));
+                            .formatted(InvalidInputException.truncateValue(region), knownRegions));
         }
-        return region -> regions.isEmpty() || regions.contains(region);
+        return cell -> regions.isEmpty() || regions.contains(cellMap.getRegion(cell));
     }
 
     private static Predicate<String> createFilter(Request request, String parameter) {
@@ -150,7 +177,7 @@ public final class RegistryRoutes {
                 "home_id=%s has more than %d devices; list them with 'device list --search'"
                         .formatted(homeId, MAX_HOME_DEVICE_COUNT));
         List<DeviceDetails> devices = deviceIds.stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOOKUP_COUNT, registry::getDevice))
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOOKUP_COUNT, this::getDevice))
                 .map(device -> device.redactFor(role))
                 .toList();
         List<Exemption> exemptions =
@@ -177,7 +204,7 @@ public final class RegistryRoutes {
                 restriction -> exemptionIds.contains(restriction.getRestrictionId())
                         || restriction.getHomeIdsList().contains(homeId)
                         || restriction.getDeviceIdsList().stream().anyMatch(deviceIds::contains));
-        return Exemption.redactAll(page.items(), role);
+        return describeExemptions(page, role);
     }
 
     private Page<Exemption> listExemptions(Request request) {
@@ -192,6 +219,14 @@ public final class RegistryRoutes {
                                 role.hasPermission(Permission.READ_EXEMPTION_REASONS) ? restriction.getReason() : ""),
                         restriction.getHomeIdsList().stream(),
                         restriction.getDeviceIdsList().stream())));
-        return new Page<>(Exemption.redactAll(page.items(), role), page.nextCursor());
+        return new Page<>(describeExemptions(page, role), page.nextCursor());
+    }
+
+    private List<Exemption> describeExemptions(Page<Exemption> page, Role role) {
+        CellMap cellMap = getCellMap.get();
+        return Exemption.redactAll(page.items(), role).stream()
+                .map(exemption -> exemption.withPendingRegions(
+                        cellMap.listRegions(requireNonNullElse(exemption.pendingRegions(), List.of()))))
+                .toList();
     }
 }

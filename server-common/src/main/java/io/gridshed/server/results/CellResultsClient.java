@@ -58,8 +58,7 @@ public final class CellResultsClient {
 
     public static CellResultsClient connectToRegion(NodeContext context, String region) {
         return new CellResultsClient(
-                context.channels()
-                        .getSiteClient(context.config().getRegion(region).name()),
+                context.channels().getSiteClient(context.config().getCellMap().requireCell(region)),
                 context.runtime().getWaiter());
     }
 

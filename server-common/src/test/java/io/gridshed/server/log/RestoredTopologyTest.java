@@ -24,6 +24,6 @@ class RestoredTopologyTest {
     private static Topology createTopology(int version, int voterCount) {
         ClusterConfig config =
                 new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, voterCount, 0, 300).createConfig(7000);
-        return new Topology(version, config.regions(), config.nodes(), List.of());
+        return new Topology(version, config.regions(), config.nodes());
     }
 }

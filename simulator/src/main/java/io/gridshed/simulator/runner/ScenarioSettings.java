@@ -23,11 +23,13 @@ public final class ScenarioSettings {
                         config.formatVersion(),
                         scenario.telemetry().intervalSeconds(),
                         config.regions(),
+                        config.cells(),
                         config.nodes(),
                         config.settings(),
                         config.connectors(),
                         config.topologyVersion())
                 .withZones(scenario.cluster().listZones());
+
         try {
             for (Map.Entry<String, JsonNode> section :
                     scenario.cluster().settings().entrySet()) {

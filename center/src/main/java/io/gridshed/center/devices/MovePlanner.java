@@ -1,0 +1,63 @@
+package io.gridshed.center.devices;
+
+import com.google.common.collect.Iterables;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.DeviceDirectory;
+import io.gridshed.proto.cell.DeviceRecord;
+import io.gridshed.proto.cell.ReleaseDevices;
+import io.gridshed.proto.center.OperatorRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Divides the devices of a move among the cells of its destination. A device that is in one of them stays there. */
+final class MovePlanner {
+    private final DeviceDirectory directory;
+    private final List<String> cells;
+    private final Map<Integer, String> cellByDeviceIndex = new HashMap<>();
+
+    /** @param devices the directory indexes of the whole move */
+    MovePlanner(CenterReplica replica, String region, RoaringBitmap devices) {
+        directory = replica.readState(CenterState::getDirectory);
+        cells = replica.getCellMap().listCells(region);
+        if (cells.size() > 1) {
+            replica.requireVersion7("A region of several cells");
+            placeDevices(devices);
+        }
+    }
+
+    private void placeDevices(RoaringBitmap devices) {
+        var placement = new CellPlacement(directory, cells);
+        Map<Integer, DeviceRecord> arrivals = new HashMap<>();
+        for (int index : devices) {
+            String cell = directory.getFinalRegion(index);
+            if (cells.contains(cell)) {
+                cellByDeviceIndex.put(index, cell);
+            } else {
+                DeviceRecord device = directory.getRecord(index);
+                arrivals.put(index, device);
+                placement.addDevice(device);
+            }
+        }
+        placement.assignCells();
+        arrivals.forEach((index, device) -> cellByDeviceIndex.put(index, placement.findCell(device)));
+    }
+
+    /** Sets the move of {@code deviceIds}, which may be a part of the whole. The state machine refuses an unknown one. */
+    void setMove(OperatorRequest.Builder operation, List<String> deviceIds) {
+        Map<String, ReleaseDevices.Builder> parts = new TreeMap<>();
+        for (String deviceId : deviceIds) {
+            String cell = cellByDeviceIndex.getOrDefault(directory.findDeviceIndex(deviceId), cells.getFirst());
+            parts.computeIfAbsent(cell, _ -> ReleaseDevices.newBuilder().setDestinationRegion(cell))
+                    .addDeviceIds(deviceId);
+        }
+        if (parts.size() == 1) {
+            operation.setReleaseDevices(Iterables.getOnlyElement(parts.values()));
+        } else {
+            parts.values().forEach(operation.getMoveDevicesBuilder()::addParts);
+        }
+    }
+}
