@@ -1,5 +1,6 @@
 package io.gridshed.cellstate;
 
+import java.util.Arrays;
 import static io.gridshed.cellstate.selection.CandidateTable.BLOCK_SIZE;
 
 import com.google.protobuf.ByteString;
@@ -28,14 +29,14 @@ final class BlockPatches {
         if (oldCells.size() != newCells.size()) {
             return Optional.empty();
         }
-        CharBuffer before = viewCells(oldCells.asReadOnlyByteBuffer());
-        CharBuffer after = viewCells(newCells.asReadOnlyByteBuffer());
+        char[] before = decodeCells(oldCells);
+char[] after = decodeCells(newCells);
         BlockPatch.Builder patch = BlockPatch.newBuilder()
                 .setBlockIndex(blockIndex)
                 .setToggledDevices(Bitmaps.encodeBitmap(toggledDevices));
         RoaringBitmap changed = Bitmaps.filterBitmap(
-                RoaringBitmap.bitmapOfRange(0, after.length()), offset -> after.get(offset) != before.get(offset));
-        Bitmaps.groupBitmap(changed, offset -> after.get(offset) - (long) before.get(offset))
+RoaringBitmap.bitmapOfRange(0, Arrays.equals(before, after) ? 0 : after.length), offset -> after[offset] != before[offset]);
+Bitmaps.groupBitmap(changed, offset -> after[offset] - (long) before[offset])
                 .forEach((difference, offsets) -> patch.addCellShiftsBuilder()
                         .setDifference(difference.intValue())
                         .setOffsets(Bitmaps.encodeBitmap(offsets)));
@@ -59,6 +60,12 @@ final class BlockPatches {
         return Bitmaps.decodeBitmap(patch.getToggledDevices())
                 .selectRange(firstDeviceIndex, firstDeviceIndex + BLOCK_SIZE);
     }
+
+    static char[] decodeCells(ByteString block) {
+    var cells = new char[block.size() / Character.BYTES];
+    viewCells(block.asReadOnlyByteBuffer()).get(cells);
+    return cells;
+}
 
     private static CharBuffer viewCells(ByteBuffer bytes) {
         return bytes.order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();

@@ -1,5 +1,6 @@
 package io.gridshed.cellstate;
 
+import io.gridshed.registry.format.Bitmaps;
 import static io.gridshed.cellstate.selection.CandidateTable.BLOCK_SIZE;
 
 import com.google.common.primitives.ImmutableIntArray;
@@ -59,21 +60,18 @@ final class CandidateIndexer {
                         ? useCounts[deviceIndex - firstDeviceIndex]
                         : countUses(data, deviceIndex);
         RandomizationUnits units = data.registry.getUnits();
-        var keys = ImmutableIntArray.builder(useCounts.length);
-        boolean hasSharedKeys = false;
-        for (int deviceIndex = firstDeviceIndex; deviceIndex < firstDeviceIndex + useCounts.length; deviceIndex++) {
-            buffer.putChar((char) SurveyCells.findCell(
-                    data.registry,
-                    deviceIndex,
-                    SurveyCells.findOwnCell(data.registry, deviceIndex, getUseCount.applyAsInt(deviceIndex)),
-                    getUseCount));
-            int key = units.getRankKey(deviceIndex);
-            keys.add(key);
-            hasSharedKeys |= key != deviceIndex;
-        }
-        cells = UnsafeByteOperations.unsafeWrap(buffer.array());
-        rankKeys = hasSharedKeys ? keys.build() : ImmutableIntArray.of();
+var keys = ImmutableIntArray.builder(useCounts.length);
+Bitmaps.forEachBatch(range, batch -> {
+    int[] ownCells = SurveyCells.findOwnCells(data.registry, batch, getUseCount);
+    for (int cell : SurveyCells.findCells(data.registry, batch, ownCells, getUseCount)) {
+        buffer.putChar((char) cell);
     }
+    keys.addAll(units.getRankKeys(batch));
+});
+cells = UnsafeByteOperations.unsafeWrap(buffer.array());
+ImmutableIntArray allKeys = keys.build();
+rankKeys = allKeys.equals(ImmutableIntArray.copyOf(range.toArray())) ? ImmutableIntArray.of() : allKeys;
+}
 
     private static int countUses(CellData data, int deviceIndex) {
         return (int) data.events.getUnfinishedEvents().stream()
@@ -101,17 +99,15 @@ final class CandidateIndexer {
         RoaringBitmap stale =
                 RoaringBitmap.xor(RoaringBitmap.and(range, table.sets().eligible()), sets.eligible());
         int otherCellCount = 0;
-        ByteBuffer committed = table.getCellBlock(blockIndex).asReadOnlyByteBuffer();
-        for (ByteBuffer computed = cells.asReadOnlyByteBuffer(); computed.hasRemaining(); ) {
-            int offset = computed.position() / Character.BYTES;
-            int rankKey = rankKeys.isEmpty() ? firstDeviceIndex + offset : rankKeys.get(offset);
-            char cell = computed.getChar();
-            otherCellCount += committed.hasRemaining()
-                            && committed.getChar() == cell
-                            && table.getRankKey(firstDeviceIndex + offset) == rankKey
-                    ? 0
-                    : 1;
-        }
+        ByteString committed = table.getCellBlock(blockIndex);
+if (!committed.equals(cells) || !rankKeys.equals(table.getRankKeyBlock(blockIndex))) {
+    char[] committedCells = BlockPatches.decodeCells(committed);
+    char[] computedCells = BlockPatches.decodeCells(cells);
+    for (int offset = 0; offset < computedCells.length; offset++) {
+        int rankKey = rankKeys.isEmpty() ? firstDeviceIndex + offset : rankKeys.get(offset);
+        otherCellCount += offset < committedCells.length && committedCells[offset] == computedCells[offset] && table.getRankKey(firstDeviceIndex + offset) == rankKey ? 0 : 1;
+    }
+}
         return new CandidateTable.Staleness(
                 stale.getCardinality() + otherCellCount,
                 table.sets().findDifferences(range, sets).getCardinality(),

@@ -22,7 +22,7 @@ final class Eligibility {
     private final String eventId;
     private final long timeMillis;
     private final boolean hasOtherEvents;
-    private final IntPredicate scopeFilter;
+    
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap countedDevices;
     private final RoaringBitmap exhaustedDevices;
@@ -35,7 +35,7 @@ final class Eligibility {
         eventId = spec.getEventId();
         hasOtherEvents = data.events.getUnfinishedEvents().stream()
                 .anyMatch(other -> !other.event().getEventId().equals(eventId));
-        scopeFilter = ScopeFilter.createFilter(spec.getScope(), data.devices);
+        
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
         countedDevices = ownEvent.map(own -> own.event().periods().findDevices(EventSteps.getLimitLogIndex(spec)))
@@ -56,19 +56,30 @@ final class Eligibility {
                 data.devices.getOwnershipTable().filterListedDevices(unrestricted),
                 deviceIndex -> data.registry.getOwnershipStartMillis(deviceIndex) > timeMillis));
         // Most devices pass, and adding a device to a bitmap costs more than checking it.
-        if (!spec.getScope().equals(EventScope.getDefaultInstance())) {
-            unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, scopeFilter.negate()));
-        }
-        var rests = new RestRule(data, spec, timeMillis, unrestricted);
-        if (!programs.isEmpty()) {
-            unrestricted.andNot(
-                    Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isWithinProgramLimits(deviceIndex, rests)));
-        }
-        if (hasOtherEvents) {
-            unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isObtainable(deviceIndex, rests)));
-        }
-        return data.registry.getUnits().keepWholeUnits(unrestricted);
+        unrestricted.andNot(ScopeFilter.findDevicesOutside(spec.getScope(), data.devices, unrestricted));
+var rests = new RestRule(data, spec, timeMillis, unrestricted);
+unrestricted.andNot(Bitmaps.filterBitmap(findDevicesNearLimits(unrestricted, rests), deviceIndex -> !isWithinProgramLimits(deviceIndex, rests)));
+if (hasOtherEvents) {
+    unrestricted.andNot(Bitmaps.filterBitmap(data.shadows.filterAssignedDevices(unrestricted), deviceIndex -> !isObtainable(deviceIndex, rests)));
+}
+return data.registry.getUnits().keepWholeUnits(unrestricted);
     }
+
+    /** Returns those {@code devices} that the strictest limits of all programs would exclude. The others are within their own. */
+private RoaringBitmap findDevicesNearLimits(RoaringBitmap devices, RestRule rests) {
+    var near = new RoaringBitmap();
+    programs.values().stream()
+            .mapToInt(Program::getMaxEventsPerSeason)
+            .filter(maxCount -> maxCount > 0)
+            .min()
+            .ifPresent(maxCount -> near.or(data.devices.filterByMinimum(DeviceField.SEASON_EVENT_COUNT, devices, maxCount)));
+    programs.values().stream()
+            .mapToLong(Program::getMinRestMillis)
+            .filter(restMillis -> restMillis != 0)
+            .max()
+            .ifPresent(restMillis -> near.or(rests.findRecentlyCurtailed(devices, restMillis)));
+    return near;
+}
 
     /** Returns a new bitmap of those {@code devices} that are exempt or opted out of {@code eventId}, or have left the region. */
     static RoaringBitmap findRestrictedDevices(CellData data, String eventId, RoaringBitmap devices) {

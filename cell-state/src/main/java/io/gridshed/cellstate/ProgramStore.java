@@ -1,5 +1,7 @@
 package io.gridshed.cellstate;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.function.ToLongFunction;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import io.gridshed.proto.cell.Program;
@@ -40,26 +42,30 @@ final class ProgramStore {
         return index;
     }
 
-    /** Returns those of {@code members} whose program has a rest. */
-    RoaringBitmap filterDevicesWithRest(RoaringBitmap members) {
-        Int2ObjectMap<Program> index = indexProgramsByValue();
-        return index.isEmpty()
-                ? new RoaringBitmap()
-                : Bitmaps.filterBitmap(
-                        members,
-                        deviceIndex -> index.get(devices.getValue(DeviceField.PROGRAM, deviceIndex))
-                                        .getMinRestMillis()
-                                > 0);
-    }
+    /** Returns a new bitmap of those {@code members} whose program has a rest. */
+RoaringBitmap filterDevicesWithRest(RoaringBitmap members) {
+    return programs.values().stream().anyMatch(stored -> stored.getProgram().getMinRestMillis() > 0)
+            ? groupByProgram(members, program -> Long.signum(program.getMinRestMillis())).getOrDefault(1L, new RoaringBitmap())
+            : new RoaringBitmap();
+}
+
+private Map<Long, RoaringBitmap> groupByProgram(RoaringBitmap members, ToLongFunction<Program> computeKey) {
+    var keysByValue = new Int2LongOpenHashMap();
+    keysByValue.defaultReturnValue(computeKey.applyAsLong(Program.getDefaultInstance()));
+    indexProgramsByValue().forEach((value, program) -> keysByValue.put((int) value, computeKey.applyAsLong(program)));
+    return Bitmaps.groupBatches(members, batch -> {
+        int[] values = devices.getValues(DeviceField.PROGRAM, batch);
+        var keys = new long[values.length];
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = keysByValue.get(values[i]);
+        }
+        return keys;
+    });
+}
 
     /** Groups {@code members} by the end of a curtailment from {@code beginMillis} that lasts their program's whole limit. */
     Map<Long, RoaringBitmap> groupByLimitEnd(RoaringBitmap members, long beginMillis) {
-        Int2ObjectMap<Program> index = indexProgramsByValue();
-        return Bitmaps.groupBitmap(members, deviceIndex -> {
-            long durationMillis = index.get(devices.getValue(DeviceField.PROGRAM, deviceIndex))
-                    .getMaxEventDurationMillis();
-            return durationMillis == 0 ? RoundApplier.NO_LIMIT : beginMillis + durationMillis;
-        });
+        return groupByProgram(members, program -> program.getMaxEventDurationMillis() == 0 ? RoundApplier.NO_LIMIT : beginMillis + program.getMaxEventDurationMillis());
     }
 
     /** Returns the start of the season that the program's counts are of, or 0 if none has begun. */
@@ -94,11 +100,7 @@ final class ProgramStore {
     }
 
     private Map<Long, RoaringBitmap> groupBySeasonStart(RoaringBitmap members) {
-        Int2ObjectMap<Program> index = indexProgramsByValue();
-        return Bitmaps.groupBitmap(
-                members,
-                deviceIndex -> getSeasonStartMillis(index.get(devices.getValue(DeviceField.PROGRAM, deviceIndex))
-                        .getName()));
+        return groupByProgram(members, program -> getSeasonStartMillis(program.getName()));
     }
 
     void putProgram(Program program, EntryContext context) {

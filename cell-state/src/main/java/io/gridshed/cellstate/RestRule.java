@@ -1,5 +1,6 @@
 package io.gridshed.cellstate;
 
+import io.gridshed.registry.device.DeviceField;
 import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.Shadow;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -26,7 +27,8 @@ final class RestRule {
     private final Int2LongMap latestEndsMillis = new Int2LongOpenHashMap();
 
     private final Int2LongMap earliestEndsMillis = new Int2LongOpenHashMap();
-    private final RoaringBitmap interruptedDevices = new RoaringBitmap();
+    private final RoaringBitmap devicesWithEnds = new RoaringBitmap();
+private final RoaringBitmap interruptedDevices = new RoaringBitmap();
 
     RestRule(CellData data, EventSpec spec, long timeMillis, RoaringBitmap candidates) {
         this.data = data;
@@ -61,6 +63,14 @@ final class RestRule {
         return !isOwnDevice && !isCurtailed;
     }
 
+    /** Returns a new bitmap with at least those {@code devices} that are resting under a rest of up to {@code restMillis}. */
+RoaringBitmap findRecentlyCurtailed(RoaringBitmap devices, long restMillis) {
+    RoaringBitmap recent = data.devices.filterByMinimum(
+            DeviceField.LAST_CURTAILMENT_END_SECONDS, devices, Math.floorDiv(timeMillis - restMillis, 1000));
+    recent.or(RoaringBitmap.and(devices, devicesWithEnds));
+    return recent;
+}
+
     /** Returns whether a device that another event holds has had its rest after that event too. */
     boolean hasRested(int deviceIndex, long restMillis) {
         return Math.max(getLastEndMillis(deviceIndex), Eligibility.getHeldUntilMillis(data, deviceIndex)) + restMillis
@@ -87,7 +97,8 @@ final class RestRule {
     }
 
     private void addEnds(PeriodCohort cohort, RoaringBitmap members) {
-        members.forEach((int deviceIndex) -> {
+        devicesWithEnds.or(members);
+members.forEach((int deviceIndex) -> {
             long endMillis = cohort.getEndMillis(deviceIndex);
             latestEndsMillis.mergeLong(deviceIndex, endMillis, Math::max);
             earliestEndsMillis.mergeLong(deviceIndex, endMillis, Math::min);

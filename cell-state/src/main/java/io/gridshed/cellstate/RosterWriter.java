@@ -90,9 +90,7 @@ final class RosterWriter {
             eligible.and(RoaringBitmap.or(table.presence().reportingDevices(), surveyedDevices));
         }
         eligible.andNot(Eligibility.findRestrictedDevices(data, event.getEventId(), eligible));
-        eligible.andNot(Bitmaps.filterBitmap(
-                eligible,
-                ScopeFilter.createFilter(spec.getScope(), data.devices).negate()));
+        eligible.andNot(ScopeFilter.findDevicesOutside(spec.getScope(), data.devices, eligible));
         if (!eligible.isEmpty() || isStartUnrecorded(event, context)) {
             appendEntry(event, RosterEntry.newBuilder().setEligibleDevices(Bitmaps.encodeBitmap(eligible)), context);
         }

@@ -1,5 +1,8 @@
 package io.gridshed.cellstate;
 
+import java.util.function.BiConsumer;
+import java.util.Comparator;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import io.gridshed.cellstate.selection.CandidateTable;
 import io.gridshed.cellstate.selection.EventDesigns;
@@ -201,55 +204,55 @@ final class RoundApplier {
             return Map.of(NO_LIMIT, added);
         }
         Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();
-        RoaringBitmap remaining = added.clone();
-        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
-        IntToLongFunction computeLimitEndMillis = deviceIndex -> {
-            long durationMillis = eligibility.getProgram(deviceIndex).getMaxEventDurationMillis();
-            return durationMillis == 0 ? NO_LIMIT : beginMillis + durationMillis;
-        };
-        // A device that returns to the event keeps the limit of its first curtailment.
-        earlierCohorts.forEach((limitEndMillis, devices) -> {
-            if (RoaringBitmap.intersects(remaining, devices)) {
-                RoaringBitmap.and(remaining, devices)
-                        .forEach((int deviceIndex) -> addToCohort(
-                                cohorts,
-                                deviceIndex,
-                                Math.min(limitEndMillis, computeLimitEndMillis.applyAsLong(deviceIndex))));
-                remaining.andNot(devices);
-            }
-        });
-        remaining.forEach(
-                (int deviceIndex) -> addToCohort(cohorts, deviceIndex, computeLimitEndMillis.applyAsLong(deviceIndex)));
-        return cohorts;
+RoaringBitmap remaining = added.clone();
+// A device that returns to the event keeps the limit of its first curtailment.
+earlierCohorts.forEach((limitEndMillis, devices) -> {
+    if (RoaringBitmap.intersects(remaining, devices)) {
+        addToCohorts(cohorts, RoaringBitmap.and(remaining, devices), limitEndMillis);
+        remaining.andNot(devices);
     }
+});
+addToCohorts(cohorts, remaining, NO_LIMIT);
+return cohorts;
+}
 
-    private void addToCohort(Long2ObjectMap<RoaringBitmap> cohorts, int deviceIndex, long ownLimitEndMillis) {
-        // A displaced device is curtailed without a break, so its earlier limit still binds.
-        Shadow shadow = data.shadows.getShadow(deviceIndex);
-        boolean isDisplaced = Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis();
-        long limitEndMillis =
-                isDisplaced ? Math.min(ownLimitEndMillis, Eligibility.getLimitEndMillis(shadow)) : ownLimitEndMillis;
-        cohorts.computeIfAbsent(limitEndMillis, (long _) -> new RoaringBitmap()).add(deviceIndex);
-    }
+private void addToCohorts(Long2ObjectMap<RoaringBitmap> cohorts, RoaringBitmap devices, long maxLimitEndMillis) {
+    Map<Long, RoaringBitmap> groups = new HashMap<>();
+    BiConsumer<Long, RoaringBitmap> addGroup = (limitEndMillis, members) -> groups.merge(Math.min(maxLimitEndMillis, limitEndMillis), members, (first, second) -> RoaringBitmap.or(first, second));
+    // A displaced device is curtailed without a break, so its earlier limit still binds.
+    RoaringBitmap displaced = findHeldDevices(devices);
+    long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+    data.programs.groupByLimitEnd(RoaringBitmap.andNot(devices, displaced), beginMillis).forEach(addGroup);
+    data.programs.groupByLimitEnd(displaced, beginMillis).forEach((ownEndMillis, members) -> Bitmaps.groupBitmap(
+            members, deviceIndex -> Math.min(ownEndMillis, Eligibility.getLimitEndMillis(data.shadows.getShadow(deviceIndex)))).forEach(addGroup));
+    // The order of insertion decides the order of the stored periods.
+    groups.entrySet().stream()
+            .sorted(Comparator.comparingInt(group -> group.getValue().first()))
+            .forEach(group -> cohorts.computeIfAbsent(group.getKey().longValue(), (long _) -> new RoaringBitmap()).or(group.getValue()));
+}
 
-    private Map<Long, RoaringBitmap> groupByStartBy(EventSpec spec, RoaringBitmap added) {
+/** Returns a new bitmap of the {@code devices} that another event still curtails. */
+private RoaringBitmap findHeldDevices(RoaringBitmap devices) {
+    return Bitmaps.filterBitmap(
+            data.shadows.filterAssignedDevices(devices),
+            deviceIndex -> Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis());
+}
+
+private Map<Long, RoaringBitmap> groupByStartBy(EventSpec spec, RoaringBitmap added) {
         RoaringBitmap withRest = data.programs.filterDevicesWithRest(added);
-        var rests = new RestRule(data, spec, context.timeMillis(), withRest);
-        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
-        Map<Long, RoaringBitmap> cohorts =
-                Bitmaps.groupBitmap(withRest, deviceIndex -> rests.computeStartByMillis(deviceIndex, beginMillis));
-        cohorts.computeIfAbsent(0L, _ -> new RoaringBitmap()).or(RoaringBitmap.andNot(added, withRest));
-        return cohorts;
+        RoaringBitmap held = findHeldDevices(withRest);
+var rests = new RestRule(data, spec, context.timeMillis(), held);
+long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+Map<Long, RoaringBitmap> cohorts = Bitmaps.groupBitmap(held, deviceIndex -> rests.computeStartByMillis(deviceIndex, beginMillis));
+RoaringBitmap unbounded = cohorts.computeIfAbsent(0L, _ -> new RoaringBitmap());
+unbounded.or(RoaringBitmap.andNot(withRest, held));
+unbounded.or(RoaringBitmap.andNot(added, withRest));
+return cohorts;
     }
 
     private void displaceDevices(RoaringBitmap added) {
         Set<String> holderIds = new LinkedHashSet<>();
-        added.forEach((int deviceIndex) -> {
-            Shadow shadow = data.shadows.getShadow(deviceIndex);
-            if (Eligibility.isAssigned(shadow)) {
-                holderIds.add(shadow.getEventId());
-            }
-        });
+        data.shadows.filterAssignedDevices(added).forEach((int deviceIndex) -> holderIds.add(data.shadows.getShadow(deviceIndex).getEventId()));
         for (String holderId : holderIds) {
             TrackedEvent holder = data.events.findEvent(holderId).orElseThrow();
             RoaringBitmap displaced = RoaringBitmap.and(added, holder.event().assignedDevices());

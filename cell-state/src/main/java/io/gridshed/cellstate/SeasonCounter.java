@@ -49,17 +49,12 @@ record SeasonCounter(DeviceTable devices, EventStore events, ImportedPeriods imp
             RoaringBitmap previous =
                     findCountedDevices(earlier.getOrDefault(occurrence, List.of()), members, startMillis);
             RoaringBitmap next = findCountedDevices(later.getOrDefault(occurrence, List.of()), members, startMillis);
-            changeCounts(RoaringBitmap.andNot(next, previous), 1);
-            changeCounts(RoaringBitmap.andNot(previous, next), -1);
+            devices.changeSeasonEventCounts(RoaringBitmap.andNot(next, previous), 1);
+            devices.changeSeasonEventCounts(RoaringBitmap.andNot(previous, next), -1);
         }
     }
 
-    private void changeCounts(RoaringBitmap members, int difference) {
-        members.forEach((int deviceIndex) -> devices.setValue(
-                DeviceField.SEASON_EVENT_COUNT,
-                deviceIndex,
-                Math.max(0, devices.getValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex) + difference)));
-    }
+    
 
     private RoaringBitmap findCountedDevices(List<PeriodCohort> occurrence, RoaringBitmap members, long startMillis) {
         RoaringBitmap counted = RoaringBitmap.or(occurrence.stream()

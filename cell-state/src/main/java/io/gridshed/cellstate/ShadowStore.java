@@ -45,6 +45,18 @@ final class ShadowStore {
         return pages.getAcquire(deviceIndex >>> ShadowPage.SHIFT).getNextShadow(deviceIndex, appliedIndex);
     }
 
+    /** Returns a new bitmap of the {@code devices} that an event holds. */
+RoaringBitmap filterAssignedDevices(RoaringBitmap devices) {
+    return Bitmaps.filterBatches(devices, batch -> {
+        int assignedCount = 0;
+        for (int deviceIndex : batch) {
+            batch[assignedCount] = deviceIndex;
+            assignedCount += Eligibility.isAssigned(getShadow(deviceIndex)) ? 1 : 0;
+        }
+        return assignedCount;
+    });
+}
+
     /** Sets a device's shadow without reporting it. Other classes call it only for a device's first state, which is a release. */
     void setShadow(int deviceIndex, Shadow shadow) {
         var _ = getWritablePage(deviceIndex).replaceShadows(new int[] {deviceIndex}, 0, 1, _ -> shadow);

@@ -1,5 +1,6 @@
 package io.gridshed.dispatch;
 
+import io.gridshed.registry.device.DeviceField;
 import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.selection.Holdout;
 import io.gridshed.cellstate.selection.LevelRange;
@@ -76,7 +77,9 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
 
     /** Counts devices in cells of (class, usage level, size level). A stratum is a union of cells of one class. */
     private static final class Histogram {
-        private final CandidateScan scan;
+        private static final int BATCH_SIZE = 1024;
+
+private final CandidateScan scan;
         private final int[] deviceCounts = new int[SurveyCells.CELL_COUNT];
         private final int[] unusedCounts = new int[deviceCounts.length];
         private final long[] totalRatedWatts = new long[deviceCounts.length];
@@ -95,25 +98,28 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
             Arrays.fill(ratiosByOwnCell, Double.NaN);
             deviceIndexes = scan.candidates().toArray();
             deviceCells = new char[deviceIndexes.length];
-            for (int i = 0; i < deviceIndexes.length; i++) {
-                deviceCells[i] = (char) addDevice(registry, deviceIndexes[i]);
-            }
+            IntUnaryOperator getUseCount = scan.useCounts().createLookup();
+for (int start = 0; start < deviceIndexes.length; start += BATCH_SIZE) {
+    addDevices(registry, start, getUseCount);
+}
         }
 
-        /** Returns the device's cell. */
-        private int addDevice(DeviceRegistry registry, int deviceIndex) {
-            int useCount = scan.useCounts().getCount(deviceIndex);
-            int ownCell = SurveyCells.findOwnCell(registry, deviceIndex, useCount);
-            int cell = SurveyCells.findCell(registry, deviceIndex, ownCell, scan.useCounts()::getCount);
-            if (Double.isNaN(ratiosByOwnCell[ownCell])) {
-                ratiosByOwnCell[ownCell] = ratios.getRatio(ownCell);
-            }
-            totalControllableWatts[cell] += ratiosByOwnCell[ownCell] * registry.getRatedWatts(deviceIndex);
-            deviceCounts[cell]++;
-            unusedCounts[cell] += useCount == 0 ? 1 : 0;
-            totalRatedWatts[cell] += registry.getRatedWatts(deviceIndex);
-            return cell;
+    private void addDevices(DeviceRegistry registry, int start, IntUnaryOperator getUseCount) {
+    int[] batch = Arrays.copyOfRange(deviceIndexes, start, Math.min(deviceIndexes.length, start + BATCH_SIZE));
+    int[] ownCells = SurveyCells.findOwnCells(registry, batch, getUseCount);
+    int[] cells = SurveyCells.findCells(registry, batch, ownCells, getUseCount);
+    int[] ratedWatts = registry.getValues(DeviceField.RATED_WATTS, batch);
+    for (int i = 0; i < batch.length; i++) {
+        if (Double.isNaN(ratiosByOwnCell[ownCells[i]])) {
+            ratiosByOwnCell[ownCells[i]] = ratios.getRatio(ownCells[i]);
         }
+        totalControllableWatts[cells[i]] += ratiosByOwnCell[ownCells[i]] * ratedWatts[i];
+        deviceCounts[cells[i]]++;
+        unusedCounts[cells[i]] += getUseCount.applyAsInt(batch[i]) == 0 ? 1 : 0;
+        totalRatedWatts[cells[i]] += ratedWatts[i];
+        deviceCells[start + i] = (char) cells[i];
+    }
+}
 
         /** @param earlierBlocks if there are any, the devices of shared homes join them */
         EventDesign createDesign(ClassSize minimum, List<LevelRange> earlierBlocks) {

@@ -1,5 +1,7 @@
 package io.gridshed.dispatch;
 
+import org.roaringbitmap.BitSetUtil;
+import java.util.function.IntUnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -46,11 +48,17 @@ final class DeviceCounts {
         return RoaringBitmap.or(planes.iterator());
     }
 
-    int getCount(int deviceIndex) {
+    /** Returns a function from a device index to its present count, for a pass over many devices. */
+IntUnaryOperator createLookup() {
+    long[][] words = planes.stream().map(BitSetUtil::toLongArray).toArray(long[][]::new);
+    return deviceIndex -> {
         int count = 0;
-        for (int bit = 0; bit < planes.size(); bit++) {
-            count |= planes.get(bit).contains(deviceIndex) ? 1 << bit : 0;
+        for (int bit = 0; bit < words.length; bit++) {
+            if (deviceIndex >>> 6 < words[bit].length) {
+                count |= (int) (words[bit][deviceIndex >>> 6] >>> deviceIndex & 1) << bit;
+            }
         }
         return count;
-    }
+    };
+}
 }

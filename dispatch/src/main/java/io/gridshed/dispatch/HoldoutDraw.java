@@ -52,11 +52,12 @@ final class HoldoutDraw {
             UnaryOperator<RoaringBitmap> expandToUnits = isOfHomes
                     ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices))
                     : units::expandToUnits;
-            int unitCount = keepRepresentatives.apply(members).getCardinality();
+            RoaringBitmap representatives = keepRepresentatives.apply(members);
+int unitCount = representatives.getCardinality();
             IntUnaryOperator countUnits =
                     deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
             RoaringBitmap drawn = order.takeFirst(
-                    keepRepresentatives.apply(unused),
+                    unused.getCardinality() == memberCount ? representatives : keepRepresentatives.apply(unused),
                     Math.min(
                             unitCount / 2,
                             Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))));

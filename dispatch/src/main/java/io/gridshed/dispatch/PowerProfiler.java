@@ -1,5 +1,8 @@
 package io.gridshed.dispatch;
 
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.registry.device.DeviceField;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.selection.SurveyCells;
 import io.gridshed.dispatch.forecast.LoadSurveyor;
@@ -16,7 +19,11 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Sums the reported power of devices, or the profiles of other nodes, into a {@link PowerProfile}. Not thread-safe. */
 public final class PowerProfiler {
-    private final DeviceRegistry registry;
+    private static final int BATCH_SIZE = 1024;
+
+private final IntArrayList pendingDevices = new IntArrayList();
+private final IntArrayList pendingWatts = new IntArrayList();
+private final DeviceRegistry registry;
     private final BitSet usedDevices;
     private final Int2ObjectMap<CellPower.Builder> sumsByCell = new Int2ObjectOpenHashMap<>();
 
@@ -29,15 +36,30 @@ public final class PowerProfiler {
     }
 
     /** Ignores a device that an unfinished event has used, since its power says nothing about the others'. */
-    public void addDevice(int deviceIndex, int powerWatts) {
-        if (!usedDevices.get(deviceIndex)) {
-            int ratedWatts = registry.getRatedWatts(deviceIndex);
-            addSums(
-                    SurveyCells.clearUsageLevel(SurveyCells.findOwnCell(registry, deviceIndex, 0)),
-                    ratedWatts,
-                    LoadSurveyor.getControllableWatts(registry.getDeviceType(deviceIndex), ratedWatts, powerWatts));
+public void addDevice(int deviceIndex, int powerWatts) {
+    if (!usedDevices.get(deviceIndex)) {
+        pendingDevices.add(deviceIndex);
+        pendingWatts.add(powerWatts);
+        if (pendingDevices.size() == BATCH_SIZE) {
+            addPendingDevices();
         }
     }
+}
+
+private void addPendingDevices() {
+    int[] deviceIndexes = pendingDevices.toIntArray();
+    int[] cells = SurveyCells.findOwnCells(registry, deviceIndexes, _ -> 0);
+    int[] types = registry.getValues(DeviceField.DEVICE_TYPE, deviceIndexes);
+    int[] ratedWatts = registry.getValues(DeviceField.RATED_WATTS, deviceIndexes);
+    for (int i = 0; i < cells.length; i++) {
+        addSums(
+                SurveyCells.clearUsageLevel(cells[i]),
+                ratedWatts[i],
+                LoadSurveyor.getControllableWatts(DeviceType.ALL.get(types[i]), ratedWatts[i], pendingWatts.getInt(i)));
+    }
+    pendingDevices.clear();
+    pendingWatts.clear();
+}
 
     public void addProfile(PowerProfile profile) {
         profile.getCellsList()
@@ -45,7 +67,8 @@ public final class PowerProfiler {
     }
 
     public PowerProfile toProfile() {
-        var profile = PowerProfile.newBuilder();
+        addPendingDevices();
+var profile = PowerProfile.newBuilder();
         sumsByCell.values().stream()
                 .sorted(Comparator.comparingInt(CellPower.Builder::getCell))
                 .forEach(profile::addCells);

@@ -1,25 +1,35 @@
 package io.gridshed.cellstate.selection;
 
+import io.gridshed.registry.device.RandomizationUnits;
+import io.gridshed.registry.format.Bitmaps;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The rank keys of a {@link KeyedOrder} in one array, for passes over a region. A later device's key is its index. Immutable. */
 public final class RankKeys implements IntUnaryOperator {
-    private final int[] keys;
+    /** Empty if each key is the device's index. */
+private int[] keys = {};
 
-    private RankKeys(int deviceCount) {
-        keys = new int[deviceCount];
-        for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
-            keys[deviceIndex] = deviceIndex;
-        }
-    }
+    private RankKeys() {}
 
     /** Returns the keys of {@code devices}, and its index for any other device. */
-    public static RankKeys copyKeys(RoaringBitmap devices, IntUnaryOperator getRankKey) {
-        var copy = new RankKeys(devices.isEmpty() ? 0 : devices.last() + 1);
-        devices.forEach((int deviceIndex) -> copy.keys[deviceIndex] = getRankKey.applyAsInt(deviceIndex));
-        return copy;
-    }
+static RankKeys copyKeys(RoaringBitmap devices, RandomizationUnits units) {
+    var copy = new RankKeys();
+    Bitmaps.forEachBatch(devices, batch -> {
+        int[] keys = units.getRankKeys(batch);
+        if (!Arrays.equals(keys, batch)) {
+            if (copy.keys.length == 0) {
+                copy.keys = new int[devices.last() + 1];
+                Arrays.setAll(copy.keys, deviceIndex -> deviceIndex);
+            }
+            for (int i = 0; i < batch.length; i++) {
+                copy.keys[batch[i]] = keys[i];
+            }
+        }
+    });
+    return copy;
+}
 
     @Override
     public int applyAsInt(int deviceIndex) {

@@ -105,10 +105,7 @@ public final class Strata {
         IntUnaryOperator keys = rankKeys;
         if (keys == null) {
             keys = candidates.cardinalityExceeds(MIN_CODED_COUNT)
-                    ? RankKeys.copyKeys(
-                            Bitmaps.filterBitmap(candidates, index -> units.getRankKey(index) != index),
-                            units::getRankKey)
-                    : units::getRankKey;
+                    ? RankKeys.copyKeys(candidates, units) : units::getRankKey;
             rankKeys = keys;
         }
         return keys;

@@ -1,5 +1,7 @@
 package io.gridshed.cellstate.selection;
 
+import io.gridshed.registry.device.DeviceField;
+import java.util.Arrays;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.registry.device.DeviceRegistry;
@@ -30,52 +32,86 @@ public final class SurveyCells {
     private SurveyCells() {}
 
     /**
-     * Returns a device's cell. The members of a shared home have the home's levels: its highest usage, and its mix.
-     *
-     * @param ownCell see {@link #findOwnCell}
-     * @param getUseCount returns how many unfinished events have used a device of the same home
-     */
-    public static int findCell(DeviceRegistry registry, int deviceIndex, int ownCell, IntUnaryOperator getUseCount) {
-        SharedHomes homes = registry.getUnits().getHomes();
-        int homeNumber = homes.getHomeNumber(deviceIndex);
-        int classIndex = FIRST_HOME_CLASS + getClassIndex(ownCell);
-        // The device can have left its group since ownCell was computed.
-        if (homeNumber == 0 || classIndex >= CLASS_COUNT) {
-            return ownCell;
-        }
-        var home = new Object() {
-            int eventCount;
-            int mix;
-        };
-        homes.forEachMember(homeNumber, member -> {
-            if (registry.isOwned(member)) {
-                home.eventCount = Math.max(
-                        home.eventCount, registry.getSeasonEventCount(member) - getUseCount.applyAsInt(member));
-                home.mix |= 1 << registry.getDeviceType(member).ordinal();
-            }
-        });
-        return toCell(classIndex, Math.min(home.eventCount, LEVEL_COUNT - 1), home.mix);
+ * Returns each device's cell. The members of a shared home have the home's levels: its highest usage, and its mix.
+ *
+ * @param ownCells see {@link #findOwnCells}
+ * @param getUseCount returns how many unfinished events have used a device of the same homes
+ */
+public static int[] findCells(DeviceRegistry registry, int[] deviceIndexes, int[] ownCells, IntUnaryOperator getUseCount) {
+    SharedHomes homes = registry.getUnits().getHomes();
+    int[] homeNumbers = homes.getHomeNumbers(deviceIndexes);
+    // Neighbors often share a home, which is then read once.
+    var listedHomes = new int[homeNumbers.length + 1];
+    var positions = new int[homeNumbers.length];
+    int listedCount = 0;
+    int previousNumber = 0;
+    for (int i = 0; i < homeNumbers.length; i++) {
+        listedHomes[listedCount] = homeNumbers[i];
+        listedCount += (homeNumbers[i] != 0 ? 1 : 0) & (homeNumbers[i] != previousNumber ? 1 : 0);
+        positions[i] = listedCount - 1;
+        previousNumber = homeNumbers[i];
     }
+    SharedHomes.Members members = homes.listOwnedMembers(Arrays.copyOf(listedHomes, listedCount));
+    int[] memberTypes = registry.getValues(DeviceField.DEVICE_TYPE, members.deviceIndexes());
+    int[] memberCounts = registry.getValues(DeviceField.SEASON_EVENT_COUNT, members.deviceIndexes());
+    var eventCounts = new int[listedCount];
+    var mixes = new int[listedCount];
+    for (int i = 0; i < memberTypes.length; i++) {
+        int position = members.positions()[i];
+        eventCounts[position] = Math.max(eventCounts[position], memberCounts[i] - getUseCount.applyAsInt(members.deviceIndexes()[i]));
+        mixes[position] |= 1 << memberTypes[i];
+    }
+    int[] cells = ownCells.clone();
+    for (int i = 0; i < cells.length; i++) {
+        int classIndex = FIRST_HOME_CLASS + getClassIndex(ownCells[i]);
+        // The device can have left its group since ownCells was computed.
+        if (homeNumbers[i] != 0 && classIndex < CLASS_COUNT) {
+            cells[i] = toCell(classIndex, Math.min(eventCounts[positions[i]], LEVEL_COUNT - 1), mixes[positions[i]]);
+        }
+    }
+    return cells;
+}
 
-    /** Returns the cell that a device would have as its home's only one, if {@code useCount} unfinished events have used it. */
-    public static int findOwnCell(DeviceRegistry registry, int deviceIndex, int useCount) {
-        if (registry.getUnits().isGrouped(deviceIndex)) {
-            return findGroupCell(registry, registry.getUnits().findRepresentative(deviceIndex));
-        }
-        // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is overstated.
-        boolean isEstimated = registry.getMeteringKind(deviceIndex) == MeteringKind.RUNTIME;
-        // Counting an unfinished event would put its devices in a stratum without controls.
-        int eventCount = registry.getSeasonEventCount(deviceIndex) - useCount;
-        int classOffset = switch (Telemetry.findTelemetry(registry, deviceIndex)) {
-            case PROMPT -> isEstimated ? 1 : 0;
-            case LATE -> PROMPT_CLASS_COUNT;
-            case NONE -> PROMPT_CLASS_COUNT + 1;
-        };
-        return toCell(
-                2 * registry.getDeviceType(deviceIndex).ordinal() + classOffset,
-                Math.clamp(eventCount, 0, LEVEL_COUNT - 1),
-                isEstimated ? 0 : computeSizeLevel(registry.getRatedWatts(deviceIndex)));
+    /**
+ * Returns the cell that each device would have as its home's only one.
+ *
+ * @param getUseCount returns how many unfinished events have used a device
+ */
+public static int[] findOwnCells(DeviceRegistry registry, int[] deviceIndexes, IntUnaryOperator getUseCount) {
+    int[] groups = registry.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
+    int[] types = registry.getValues(DeviceField.DEVICE_TYPE, deviceIndexes);
+    int[] meteringKinds = registry.getValues(DeviceField.METERING_KIND, deviceIndexes);
+    int[] refreshSeconds = registry.getValues(DeviceField.REFRESH_SECONDS, deviceIndexes);
+    int[] ratedWatts = registry.getValues(DeviceField.RATED_WATTS, deviceIndexes);
+    int[] eventCounts = registry.getValues(DeviceField.SEASON_EVENT_COUNT, deviceIndexes);
+    var cells = new int[deviceIndexes.length];
+    for (int i = 0; i < cells.length; i++) {
+        cells[i] = groups[i] != 0
+                ? findGroupCell(registry, registry.getUnits().findRepresentative(deviceIndexes[i]))
+                : toOwnCell(
+                        types[i],
+                        MeteringKind.ALL.get(meteringKinds[i]),
+                        refreshSeconds[i],
+                        ratedWatts[i],
+                        // Counting an unfinished event would put its devices in a stratum without controls.
+                        eventCounts[i] - getUseCount.applyAsInt(deviceIndexes[i]));
     }
+    return cells;
+}
+
+private static int toOwnCell(int typeOrdinal, MeteringKind kind, int refreshSeconds, int ratedWatts, int eventCount) {
+    // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is overstated.
+    boolean isEstimated = kind == MeteringKind.RUNTIME;
+    int classOffset = switch (Telemetry.findTelemetry(kind, refreshSeconds)) {
+        case PROMPT -> isEstimated ? 1 : 0;
+        case LATE -> PROMPT_CLASS_COUNT;
+        case NONE -> PROMPT_CLASS_COUNT + 1;
+    };
+    return toCell(
+            2 * typeOrdinal + classOffset,
+            Math.clamp(eventCount, 0, LEVEL_COUNT - 1),
+            isEstimated ? 0 : computeSizeLevel(ratedWatts));
+}
 
     /** The members of a group are not independent samples, so their reports count as late however prompt they are. */
     private static int findGroupCell(DeviceRegistry registry, int representativeIndex) {

@@ -128,6 +128,11 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+public int[] getValues(DeviceField field, int[] deviceIndexes) {
+    return table.get().getValues(field, deviceIndexes);
+}
+
+    @Override
     public String getHomeId(int deviceIndex) {
         return table.get().getName(DeviceField.HOME, deviceIndex);
     }

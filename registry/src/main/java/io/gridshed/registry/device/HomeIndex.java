@@ -1,5 +1,8 @@
 package io.gridshed.registry.device;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -13,7 +16,10 @@ final class HomeIndex {
     private final IntColumn nextLinks = new IntColumn();
     private final IntColumn previousLinks = new IntColumn();
 
-    /** The home 0 means none, and is not indexed. */
+    /** For each device, the position of its home in the array that was asked for. */
+record HomeMembers(IntArrayList positions, IntArrayList deviceIndexes) {}
+
+/** The home 0 means none, and is not indexed. */
     synchronized void moveDevice(int deviceIndex, int oldHome, int newHome) {
         if (oldHome != 0) {
             deviceCountsByHome.setValue(oldHome, countDevices(oldHome) - 1);
@@ -60,6 +66,33 @@ final class HomeIndex {
     int countDevices(int home) {
         return deviceCountsByHome.getValue(home);
     }
+
+    int[] countDevices(int[] homes) {
+    return deviceCountsByHome.getValues(homes);
+}
+
+/**
+ * Lists up to {@code maxCount} devices of each of {@code homes}. It takes no lock, so a home that the writer changes meanwhile
+ * can lack a device, or have one of another home.
+ */
+HomeMembers listDevices(int[] homes, int maxCount) {
+    var members = new HomeMembers(new IntArrayList(2 * homes.length), new IntArrayList(2 * homes.length));
+    int[] links = firstLinksByHome.getValues(homes);
+    int[] positions = IntStream.range(0, homes.length).toArray();
+    for (int step = 0; step < maxCount && links.length > 0; step++) {
+        int count = 0;
+        for (int i = 0; i < links.length; i++) {
+            int link = links[i];
+            positions[count] = positions[i];
+            links[count] = link - 1;
+            count += link == 0 ? 0 : 1;
+        }
+        members.positions().addElements(members.positions().size(), positions, 0, count);
+        members.deviceIndexes().addElements(members.deviceIndexes().size(), links, 0, count);
+        links = nextLinks.getValues(Arrays.copyOf(links, count));
+    }
+    return members;
+}
 
     synchronized void forEachDevice(int home, IntConsumer action) {
         for (int link = firstLinksByHome.getValue(home); link != 0; link = nextLinks.getValue(link - 1)) {
