@@ -45,14 +45,13 @@ Bitmaps.groupBitmap(changed, offset -> after[offset] - (long) before[offset])
 
     /** A patch of another version of the block gives wrong cells. Like stale ones, those change no selection. */
     static ByteString shiftCells(ByteString oldCells, BlockPatch patch) {
-        byte[] bytes = oldCells.toByteArray();
-        CharBuffer cells = viewCells(ByteBuffer.wrap(bytes));
-        for (BlockPatch.CellShift shift : patch.getCellShiftsList()) {
-            Bitmaps.decodeBitmap(shift.getOffsets())
-                    .selectRange(0, cells.length())
-                    .forEach((int offset) -> cells.put(offset, (char) (cells.get(offset) + shift.getDifference())));
-        }
-        return UnsafeByteOperations.unsafeWrap(bytes);
+        char[] cells = decodeCells(oldCells);
+for (BlockPatch.CellShift shift : patch.getCellShiftsList()) {
+    Bitmaps.decodeBitmap(shift.getOffsets())
+            .selectRange(0, cells.length)
+            .forEach((int offset) -> cells[offset] = (char) (cells[offset] + shift.getDifference()));
+}
+return encodeCells(cells);
     }
 
     static RoaringBitmap getToggledDevices(BlockPatch patch) {
@@ -65,6 +64,12 @@ Bitmaps.groupBitmap(changed, offset -> after[offset] - (long) before[offset])
     var cells = new char[block.size() / Character.BYTES];
     viewCells(block.asReadOnlyByteBuffer()).get(cells);
     return cells;
+}
+
+    static ByteString encodeCells(char[] cells) {
+    ByteBuffer bytes = ByteBuffer.allocate(cells.length * Character.BYTES);
+    viewCells(bytes).put(cells);
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
 }
 
     private static CharBuffer viewCells(ByteBuffer bytes) {

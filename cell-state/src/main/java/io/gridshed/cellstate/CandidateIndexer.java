@@ -53,8 +53,7 @@ final class CandidateIndexer {
         var eligibility = new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis);
         sets.eligible().or(eligibility.filterDevices(RoaringBitmap.andNot(range, sets.used())));
         sets.eligible().or(sets.used());
-        ByteBuffer buffer =
-                ByteBuffer.allocate(useCounts.length * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        var computedCells = new char[useCounts.length];
         IntUnaryOperator getUseCount =
                 deviceIndex -> deviceIndex >= firstDeviceIndex && deviceIndex - firstDeviceIndex < useCounts.length
                         ? useCounts[deviceIndex - firstDeviceIndex]
@@ -63,12 +62,13 @@ final class CandidateIndexer {
 var keys = ImmutableIntArray.builder(useCounts.length);
 Bitmaps.forEachBatch(range, batch -> {
     int[] ownCells = SurveyCells.findOwnCells(data.registry, batch, getUseCount);
-    for (int cell : SurveyCells.findCells(data.registry, batch, ownCells, getUseCount)) {
-        buffer.putChar((char) cell);
-    }
+    int[] batchCells = SurveyCells.findCells(data.registry, batch, ownCells, getUseCount);
+for (int i = 0; i < batch.length; i++) {
+    computedCells[batch[i] - firstDeviceIndex] = (char) batchCells[i];
+}
     keys.addAll(units.getRankKeys(batch));
 });
-cells = UnsafeByteOperations.unsafeWrap(buffer.array());
+cells = BlockPatches.encodeCells(computedCells);
 ImmutableIntArray allKeys = keys.build();
 rankKeys = allKeys.equals(ImmutableIntArray.copyOf(range.toArray())) ? ImmutableIntArray.of() : allKeys;
 }

@@ -1,5 +1,6 @@
 package io.gridshed.dispatch;
 
+import io.gridshed.cellstate.selection.KeyedOrder;
 import io.gridshed.registry.device.DeviceField;
 import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.selection.Holdout;
@@ -99,26 +100,37 @@ private final CandidateScan scan;
             deviceIndexes = scan.candidates().toArray();
             deviceCells = new char[deviceIndexes.length];
             IntUnaryOperator getUseCount = scan.useCounts().createLookup();
-for (int start = 0; start < deviceIndexes.length; start += BATCH_SIZE) {
-    addDevices(registry, start, getUseCount);
+var ownCells = new char[deviceIndexes.length];
+var ratedWatts = new int[deviceIndexes.length];
+streamTasks(Math.ceilDiv(deviceIndexes.length, BATCH_SIZE)).forEach(batchIndex -> {
+    int start = batchIndex * BATCH_SIZE;
+    int[] batch = Arrays.copyOfRange(deviceIndexes, start, Math.min(deviceIndexes.length, start + BATCH_SIZE));
+    int[] batchOwnCells = SurveyCells.findOwnCells(registry, batch, getUseCount);
+    int[] batchCells = SurveyCells.findCells(registry, batch, batchOwnCells, getUseCount);
+    System.arraycopy(registry.getValues(DeviceField.RATED_WATTS, batch), 0, ratedWatts, start, batch.length);
+    for (int i = 0; i < batch.length; i++) {
+        ownCells[start + i] = (char) batchOwnCells[i];
+        deviceCells[start + i] = (char) batchCells[i];
+    }
+});
+for (int i = 0; i < deviceIndexes.length; i++) {
+    addDevice(ownCells[i], deviceCells[i], ratedWatts[i], getUseCount.applyAsInt(deviceIndexes[i]));
 }
         }
 
-    private void addDevices(DeviceRegistry registry, int start, IntUnaryOperator getUseCount) {
-    int[] batch = Arrays.copyOfRange(deviceIndexes, start, Math.min(deviceIndexes.length, start + BATCH_SIZE));
-    int[] ownCells = SurveyCells.findOwnCells(registry, batch, getUseCount);
-    int[] cells = SurveyCells.findCells(registry, batch, ownCells, getUseCount);
-    int[] ratedWatts = registry.getValues(DeviceField.RATED_WATTS, batch);
-    for (int i = 0; i < batch.length; i++) {
-        if (Double.isNaN(ratiosByOwnCell[ownCells[i]])) {
-            ratiosByOwnCell[ownCells[i]] = ratios.getRatio(ownCells[i]);
-        }
-        totalControllableWatts[cells[i]] += ratiosByOwnCell[ownCells[i]] * ratedWatts[i];
-        deviceCounts[cells[i]]++;
-        unusedCounts[cells[i]] += getUseCount.applyAsInt(batch[i]) == 0 ? 1 : 0;
-        totalRatedWatts[cells[i]] += ratedWatts[i];
-        deviceCells[start + i] = (char) cells[i];
+    private IntStream streamTasks(int taskCount) {
+    IntStream tasks = IntStream.range(0, taskCount);
+    return deviceIndexes.length > KeyedOrder.MAX_SEQUENTIAL_COUNT ? tasks.parallel() : tasks;
+}
+
+private void addDevice(int ownCell, int cell, int ratedWatts, int useCount) {
+    if (Double.isNaN(ratiosByOwnCell[ownCell])) {
+        ratiosByOwnCell[ownCell] = ratios.getRatio(ownCell);
     }
+    totalControllableWatts[cell] += ratiosByOwnCell[ownCell] * ratedWatts;
+    deviceCounts[cell]++;
+    unusedCounts[cell] += useCount == 0 ? 1 : 0;
+    totalRatedWatts[cell] += ratedWatts;
 }
 
         /** @param earlierBlocks if there are any, the devices of shared homes join them */
@@ -141,10 +153,8 @@ for (int start = 0; start < deviceIndexes.length; start += BATCH_SIZE) {
                     divideClass(classCells);
                 }
             }
-            for (int bit = 0; design.getStrataCount() >> bit > 0; bit++) {
-                design.addStratumBitPlanes(Bitmaps.encodeBitmap(createBitPlane(bit)));
-            }
-            return design.build();
+            return design.addAllStratumBitPlanes(streamTasks(Integer.SIZE - Integer.numberOfLeadingZeros(design.getStrataCount()))
+.mapToObj(bit -> Bitmaps.encodeBitmap(createBitPlane(bit))).toList()).build();
         }
 
         private int[] listCells(int firstCell, int endCell) {

@@ -1,5 +1,7 @@
 package io.gridshed.dispatch;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.cellstate.selection.Holdout;
@@ -31,7 +33,10 @@ final class HoldoutDraw {
     /** A few large groups would meet {@link #MINIMUM_COUNT}, and still be a sample of only that few. */
     private static final int MINIMUM_UNIT_COUNT = 10;
 
-    private HoldoutDraw() {}
+    /** @param unusedUnits one device of each unit or home that can be held out. The counts are of these. */
+private record BlockDraw(RoaringBitmap unusedUnits, int minimumCount, int emergencyCount, UnaryOperator<RoaringBitmap> expandToUnits) {}
+
+private HoldoutDraw() {}
 
     /** Draws the holdout of each block from its members that are not {@code used}. */
     static Holdout drawHoldout(Strata strata, RandomizationUnits units, RoaringBitmap used, long key) {
@@ -39,40 +44,51 @@ final class HoldoutDraw {
         for (int i = 0; i < strata.getStratumCount(); i++) {
             typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
         }
-        var order = new KeyedOrder(key, strata.getRankKeys(units));
-        var minimumDevices = new ArrayList<RoaringBitmap>();
-        var emergencyDevices = new ArrayList<RoaringBitmap>();
-        for (int block = 0; block < strata.getBlockCount(); block++) {
-            RoaringBitmap members = strata.getBlockMembers(block);
-            int memberCount = members.getCardinality();
-            boolean isOfHomes = strata.streamBlockStrata(block).anyMatch(strata::isOfSharedHomes);
-            UnaryOperator<RoaringBitmap> keepRepresentatives =
-                    isOfHomes ? units.getHomes()::keepFirstMembers : units::keepRepresentatives;
-            RoaringBitmap unused = RoaringBitmap.andNot(members, used);
-            UnaryOperator<RoaringBitmap> expandToUnits = isOfHomes
-                    ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices))
-                    : units::expandToUnits;
-            RoaringBitmap representatives = keepRepresentatives.apply(members);
-int unitCount = representatives.getCardinality();
-            IntUnaryOperator countUnits =
-                    deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
-            RoaringBitmap drawn = order.takeFirst(
-                    unused.getCardinality() == memberCount ? representatives : keepRepresentatives.apply(unused),
-                    Math.min(
-                            unitCount / 2,
-                            Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))));
-            int emergencyCount = countUnits.applyAsInt(strata.streamBlockStrata(block)
-                    .map(i -> getEmergencyCount(
-                            strata.getMembers(i).getCardinality(), typeCounts.count(strata.getDeviceType(i))))
-                    .sum());
-            minimumDevices.add(expandToUnits.apply(drawn));
-            emergencyDevices.add(
-                    expandToUnits.apply(order.takeFirst(drawn, Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount))));
-        }
-        return new Holdout(RoaringBitmap.or(minimumDevices.iterator()), RoaringBitmap.or(emergencyDevices.iterator()));
-    }
+        IntStream blocks = IntStream.range(0, strata.getBlockCount());
+List<BlockDraw> draws = (strata.getCandidates().cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks)
+        .mapToObj(block -> planBlock(strata, block, units, used, typeCounts))
+        .toList();
+var order = new KeyedOrder(key, strata.getRankKeys(units));
+RoaringBitmap minimum = order.takeFirstOfEach(
+        block -> draws.get(block).unusedUnits(),
+        draws.stream().mapToInt(BlockDraw::minimumCount).toArray(),
+        /* includesTies= */ false);
+RoaringBitmap emergency = order.takeFirstOfEach(
+        block -> RoaringBitmap.and(minimum, draws.get(block).unusedUnits()),
+        draws.stream().mapToInt(BlockDraw::emergencyCount).toArray(),
+        /* includesTies= */ false);
+return new Holdout(expandDrawn(draws, minimum), expandDrawn(draws, emergency));
+}
 
-    /** Returns the size of a stratum's minimum holdout. A stratum too small for 150 keeps half. */
+private static RoaringBitmap expandDrawn(List<BlockDraw> draws, RoaringBitmap drawn) {
+    return RoaringBitmap.or(draws.stream()
+            .map(draw -> draw.expandToUnits().apply(RoaringBitmap.and(drawn, draw.unusedUnits())))
+            .iterator());
+}
+
+private static BlockDraw planBlock(Strata strata, int block, RandomizationUnits units, RoaringBitmap used, Multiset<DeviceType> typeCounts) {
+    RoaringBitmap members = strata.getBlockMembers(block);
+    int memberCount = members.getCardinality();
+    boolean isOfHomes = strata.streamBlockStrata(block).anyMatch(strata::isOfSharedHomes);
+    UnaryOperator<RoaringBitmap> keepRepresentatives =
+            isOfHomes ? units.getHomes()::keepFirstMembers : units::keepRepresentatives;
+    RoaringBitmap unused = RoaringBitmap.andNot(members, used);
+    RoaringBitmap representatives = keepRepresentatives.apply(members);
+    int unitCount = representatives.getCardinality();
+    IntUnaryOperator countUnits =
+            deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
+    int emergencyCount = countUnits.applyAsInt(strata.streamBlockStrata(block)
+            .map(i -> getEmergencyCount(
+                    strata.getMembers(i).getCardinality(), typeCounts.count(strata.getDeviceType(i))))
+            .sum());
+    return new BlockDraw(
+            unused.getCardinality() == memberCount ? representatives : keepRepresentatives.apply(unused),
+            Math.min(unitCount / 2, Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))),
+            Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount),
+            isOfHomes ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices)) : units::expandToUnits);
+}
+
+/** Returns the size of a stratum's minimum holdout. A stratum too small for 150 keeps half. */
     static int getMinimumCount(int memberCount) {
         return Math.max((int) Math.round(MINIMUM_FRACTION * memberCount), Math.min(MINIMUM_COUNT, memberCount / 2));
     }

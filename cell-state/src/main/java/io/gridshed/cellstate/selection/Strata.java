@@ -231,17 +231,17 @@ public final class Strata {
         List<RoaringBitmap> planes = Bitmaps.decodeBitmaps(encodedPlanes);
         RoaringBitmap surveyed = filterDevices.apply(RoaringBitmap.or(planes.iterator()));
         candidates.or(surveyed);
-        for (int code = 1; code <= stratumCount; code++) {
-            RoaringBitmap stratum = surveyed.clone();
-            for (int bit = 0; bit < planes.size(); bit++) {
-                if ((code >> bit & 1) == 1) {
-                    stratum.and(planes.get(bit));
-                } else {
-                    stratum.andNot(planes.get(bit));
-                }
-            }
-            members.add(stratum);
-            surveyMillis.add(timeMillis);
-        }
+        // After each plane, element i has the devices whose code ends in the bits of i.
+List<RoaringBitmap> devicesByCode = List.of(surveyed);
+for (RoaringBitmap plane : planes) {
+    List<RoaringBitmap> divided = new ArrayList<>();
+    devicesByCode.forEach(devices -> divided.add(RoaringBitmap.andNot(devices, plane)));
+    devicesByCode.forEach(devices -> divided.add(RoaringBitmap.and(devices, plane)));
+    devicesByCode = divided;
+}
+for (int code = 1; code <= stratumCount; code++) {
+    members.add(devicesByCode.get(code % devicesByCode.size()));
+    surveyMillis.add(timeMillis);
+}
     }
 }

@@ -56,23 +56,20 @@ public final class StratumCodes {
         byte[] codesByCell = mapCells(strata);
         long[] surveyedWords = BitSetUtil.toLongArray(surveyed);
         var planes = new long[Integer.SIZE - Integer.numberOfLeadingZeros(strata.size())][surveyedWords.length];
-        var cells = new char[CandidateTable.BLOCK_SIZE];
-        var packedCodes = new long[Long.BYTES];
-        for (int wordIndex = 0; wordIndex < surveyedWords.length; wordIndex++) {
-            if (wordIndex % WORDS_PER_BLOCK == 0) {
-                CharBuffer block = table.getCellBlock(wordIndex / WORDS_PER_BLOCK)
-                        .asReadOnlyByteBuffer()
-                        .order(ByteOrder.LITTLE_ENDIAN)
-                        .asCharBuffer();
-                Arrays.fill(cells, block.length(), cells.length, (char) 0);
-                block.get(cells, 0, block.length());
-            }
-            packCodes(codesByCell, cells, wordIndex % WORDS_PER_BLOCK * Long.SIZE, packedCodes);
-            for (int bit = 0; bit < planes.length; bit++) {
-                planes[bit][wordIndex] = gatherBits(packedCodes, bit) & surveyedWords[wordIndex];
-            }
+        streamBlocks(surveyed, surveyedWords.length).forEach(blockIndex -> {
+    var cells = new char[CandidateTable.BLOCK_SIZE];
+    CharBuffer block = table.getCellBlock(blockIndex).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();
+    block.get(cells, 0, block.length());
+    var packedCodes = new long[Long.BYTES];
+    int endIndex = Math.min(surveyedWords.length, (blockIndex + 1) * WORDS_PER_BLOCK);
+    for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
+        packCodes(codesByCell, cells, wordIndex % WORDS_PER_BLOCK * Long.SIZE, packedCodes);
+        for (int bit = 0; bit < planes.length; bit++) {
+            planes[bit][wordIndex] = gatherBits(packedCodes, bit) & surveyedWords[wordIndex];
         }
-        return Arrays.stream(planes).map(BitSetUtil::bitmapOf).toList();
+    }
+});
+return Arrays.stream(planes).map(BitSetUtil::bitmapOf).toList();
     }
 
     /** Appends the strata of one survey, whose devices are in no earlier one. */
@@ -128,11 +125,15 @@ public final class StratumCodes {
             boundariesByCode[i + 1] = boundaries.get(i);
         }
         long[] words = BitSetUtil.toLongArray(pool);
-        IntStream blocks = IntStream.range(0, Math.ceilDiv(words.length, WORDS_PER_BLOCK));
-        (pool.cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks)
+        streamBlocks(pool, words.length)
                 .forEach(blockIndex -> filterBlock(words, blockIndex, order, boundariesByCode));
         return BitSetUtil.bitmapOf(words);
     }
+
+    private static IntStream streamBlocks(RoaringBitmap devices, int wordCount) {
+    IntStream blocks = IntStream.range(0, Math.ceilDiv(wordCount, WORDS_PER_BLOCK));
+    return devices.cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks;
+}
 
     private void filterBlock(long[] words, int blockIndex, CommittedOrder order, long[] boundariesByCode) {
         ImmutableIntArray rankKeys = order.table().getRankKeyBlock(blockIndex);
@@ -159,11 +160,13 @@ public final class StratumCodes {
             return;
         }
         long[] words = BitSetUtil.toLongArray(devices);
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            if (words[wordIndex] != 0) {
-                addToWord(words[wordIndex], wordIndex * Long.SIZE, increment);
-            }
-        }
+        streamBlocks(devices, words.length).forEach(blockIndex -> {
+int endIndex = Math.min(words.length, (blockIndex + 1) * WORDS_PER_BLOCK);
+for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
+    if (words[wordIndex] != 0) {
+        addToWord(words[wordIndex], wordIndex * Long.SIZE, increment);
+    }
+}});
     }
 
     private void addToWord(long word, int firstDeviceIndex, int increment) {
