@@ -1,5 +1,7 @@
 package io.gridshed.dispatch;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
 import com.google.common.base.Stopwatch;
 import io.gridshed.proto.cell.EventScope;
 import io.gridshed.proto.cell.EventSpec;
@@ -11,8 +13,9 @@ import java.util.stream.IntStream;
  * The arguments are the device count and the number of feeder events.
  */
 public final class PassBenchmark {
-    private static final int FEEDER_COUNT = 720;
-    private static final int REPEAT_COUNT = 5;
+    private static final int FEEDER_COUNT = 2000;
+private static final long RAMP_SHARE_WATTS_PER_MINUTE = 100_000_000;
+    private static final int REPEAT_COUNT = 3;
 
     private PassBenchmark() {}
 
@@ -25,15 +28,15 @@ public final class PassBenchmark {
         region.enrollDevices(deviceCount, FEEDER_COUNT);
         region.advanceRound(deviceCount);
         region.commitPresence();
-        for (String feeder : feeders) {
-            region.deliverSpec(region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
-                    .setScope(EventScope.newBuilder().addFeeders(feeder)));
-            runRound(region, feeder);
-        }
+        System.out.printf("start_ms=%d%n", measureMillis(() -> feeders.forEach(feeder -> {
+EventSpec.Builder spec = region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
+.setRampShareWattsPerMinute(RAMP_SHARE_WATTS_PER_MINUTE).setScope(EventScope.newBuilder().addFeeders(feeder));
+var _ = region.planner.quoteCapacity(spec.build(), region.nowMillis);
+region.deliverSpec(spec);
+runRound(region, feeder);
+})));
         for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
-            region.advanceRound(deviceCount);
-            region.commitPresence();
-            long passMillis = measureMillis(() -> feeders.forEach(feeder -> runRound(region, feeder)));
+            region.advanceRound(deviceCount); region.commitPresence(); region.commitConfirmations(); long passMillis = measureMillis(() -> feeders.forEach(feeder -> runRound(region, feeder)));
             long surveyMillis = measureMillis(() -> region.planner.refreshSurvey(region.nowMillis));
             EventSpec.Builder emergency = region.createSpec("emergency-" + repeat, deviceCount / 4, 100);
             long quoteMillis = measureMillis(() -> region.planner.quoteCapacity(emergency.build(), region.nowMillis));
@@ -49,8 +52,10 @@ public final class PassBenchmark {
                     firstRoundMillis,
                     secondRoundMillis,
                     region.getEvent(emergency.getEventId()).assignedDevices().getCardinality());
-            region.deliverSpec(emergency.setRevision(2).setIsCancelled(true));
-        }
+            region.deliverSpec(emergency.setRevision(2).setIsCancelled(true)); }
+Hasher hasher = Hashing.murmur3_128().newHasher();
+region.state.captureSnapshot().forEach(part -> hasher.putBytes(part.toByteArray()));
+System.out.printf("snapshot_hash=%s%n", hasher.hash());
     }
 
     /** Unlike the fixture's method, this commits no presence first. */
