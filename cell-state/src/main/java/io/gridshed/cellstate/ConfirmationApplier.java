@@ -38,10 +38,7 @@ final class ConfirmationApplier {
                                 editor -> editor.confirmStates(
                                         data.version.isVersion5()
                                                 ? confirmed
-                                                : RoaringBitmap.andNot(
-                                                        confirmed,
-                                                        data.periods.findDevicesInOtherRamps(
-                                                                tracked.event().getEventId(), observedLogIndex)),
+                                                : data.periods.omitDevicesInOtherRamps(RoaringBitmap.and(confirmed, periods.findUnconfirmedDevices()), tracked.event().getEventId(), observedLogIndex),
                                         observedLogIndex)));
             }
         }

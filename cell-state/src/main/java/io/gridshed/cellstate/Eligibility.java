@@ -150,14 +150,12 @@ private RoaringBitmap findDevicesNearLimits(RoaringBitmap devices, RestRule rest
      */
     static RoaringBitmap findBusyDevices(
             CellData data, String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis) {
-        var busy = new RoaringBitmap();
-        for (TrackedEvent other : data.events.getUnfinishedEvents()) {
-            if (beginMillis > timeMillis && !other.event().getEventId().equals(eventId)) {
-                busy.or(RoaringBitmap.and(candidates, other.event().assignedDevices()));
-            }
-        }
-        return Bitmaps.filterBitmap(
-                busy,
+        if (beginMillis <= timeMillis) { return new RoaringBitmap(); }
+var busy = new RoaringBitmap();
+for (TrackedEvent other : data.events.getUnfinishedEvents()) {
+if (!other.event().getEventId().equals(eventId)) {
+busy.or(RoaringBitmap.and(candidates, other.event().assignedDevices())); } }
+return Bitmaps.filterBitmap(busy,
                 deviceIndex -> data.shadows.getShadow(deviceIndex).getNotBeforeMillis() < beginMillis
                         && getHeldUntilMillis(data, deviceIndex) > timeMillis);
     }

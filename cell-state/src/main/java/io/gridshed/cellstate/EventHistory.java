@@ -17,13 +17,14 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class EventHistory {
     /** @param number from 1, in the order in which the region received its events */
-    record NumberedEvent(long number, TrackedEvent tracked) {}
+    record NumberedEvent(long number, TrackedEvent tracked, EventRamp ramp) {
+NumberedEvent(long number, TrackedEvent tracked) { this(number, tracked, new EventRamp(tracked.event())); } }
 
-    private final ImmutableMap<String, NumberedEvent> unsealed;
+    private final UnsealedEvents unsealed;
     private final SealedEvents sealed;
     private final SealedTotals sealedTotals;
 
-    EventHistory(ImmutableMap<String, NumberedEvent> unsealed, SealedEvents sealed) {
+    EventHistory(UnsealedEvents unsealed, SealedEvents sealed) {
         this.unsealed = unsealed;
         this.sealed = sealed;
         sealedTotals = sealed.getTotals();
@@ -39,11 +40,11 @@ public final class EventHistory {
     }
 
     public long getEventCount() {
-        return unsealed.size() + sealedTotals.getEventCount();
+        return unsealed.getEventCount() + sealedTotals.getEventCount();
     }
 
     public Optional<CellEvent> findEvent(String eventId) {
-        NumberedEvent event = unsealed.get(eventId);
+        NumberedEvent event = unsealed.findEvent(eventId);
         return event != null
                 ? Optional.of(event.tracked.event())
                 : sealed.findKey(eventId).map(sealed::loadEvent);
@@ -51,7 +52,7 @@ public final class EventHistory {
 
     /** Returns an event of which only the revisions and times are certain to be complete. */
     public Optional<CellEvent> findSummary(String eventId) {
-        return unsealed.containsKey(eventId)
+        return unsealed.findEvent(eventId) != null
                 ? findEvent(eventId)
                 : sealed.findKey(eventId).map(key -> sealed.loadSummary(key.getEventNumber()));
     }
@@ -59,7 +60,7 @@ public final class EventHistory {
     /** Returns a new map of the unsealed events by number. */
     public NavigableMap<Long, CellEvent> indexUnsealedEvents() {
         NavigableMap<Long, CellEvent> eventsByNumber = new TreeMap<>();
-        unsealed.values().forEach(event -> eventsByNumber.put(event.number, event.tracked.event()));
+        unsealed.streamMembers().forEach(event -> eventsByNumber.put(event.number, event.tracked.event()));
         return eventsByNumber;
     }
 
@@ -87,13 +88,16 @@ public final class EventHistory {
     public List<CellEvent> listDeviceEvents(RoaringBitmap devices, long sinceMillis) {
         return Stream.concat(
                         sealed.projectEvents(devices, sinceMillis)
-                                .filter(event -> !unsealed.containsKey(event.getEventId())),
-                        unsealed.values().stream().map(event -> event.tracked.event()))
+                                .filter(event -> unsealed.findEvent(event.getEventId()) == null),
+                        unsealed.getEvents().stream())
                 .toList();
     }
 
-    /** Returns the unsealed events by identifier, oldest first. */
-    ImmutableMap<String, NumberedEvent> getUnsealedEvents() {
+    /** Returns the unsealed events, oldest first. */
+public List<EventChunk> getUnsealedChunks() {
+    return unsealed.getChunks();
+}
+    UnsealedEvents getUnsealedEvents() {
         return unsealed;
     }
 }

@@ -42,21 +42,19 @@ final class EventStore {
     private final Map<String, DeviceOffsets> offsetsByEventId = new ConcurrentHashMap<>();
 
     private volatile EventHistory history;
-    private volatile ImmutableList<CellEvent> eventList = ImmutableList.of();
-    private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
-    private volatile ImmutableList<TrackedEvent> eventsWithOpenPeriods = ImmutableList.of();
+    
 
     /** The changes of a batch that release devices for one cause share one record in the history. */
     private record Release(String eventId, AssignmentCause cause, EntryContext context) {}
 
     EventStore(ShadowStore shadows, RecordStore store) {
         sealed = new SealedEvents(store);
-        history = new EventHistory(ImmutableMap.of(), sealed);
+        history = new EventHistory(UnsealedEvents.fromList(List.of()), sealed);
         this.shadows = shadows;
     }
 
     Optional<TrackedEvent> findEvent(String eventId) {
-        NumberedEvent event = history.getUnsealedEvents().get(eventId);
+        NumberedEvent event = history.getUnsealedEvents().findEvent(eventId);
         return event != null
                 ? Optional.of(event.tracked())
                 : sealed.findKey(eventId).map(sealed::loadTrackedEvent);
@@ -78,16 +76,20 @@ final class EventStore {
 
     /** Returns the unsealed events, oldest first. */
     ImmutableList<CellEvent> getEvents() {
-        return eventList;
+        return history.getUnsealedEvents().getEvents();
     }
 
     ImmutableList<TrackedEvent> getUnfinishedEvents() {
-        return unfinishedEvents;
+        return history.getUnsealedEvents().getUnfinishedEvents();
     }
 
     ImmutableList<TrackedEvent> getEventsWithOpenPeriods() {
-        return eventsWithOpenPeriods;
-    }
+        return history.getUnsealedEvents().getEventsWithOpenPeriods(); }
+
+/** Returns at least those of {@link #getEventsWithOpenPeriods} that have commanded one of {@code devices}, in the same order. */
+List<TrackedEvent> findEventsWithOpenPeriods(RoaringBitmap devices) {
+    return history.getUnsealedEvents().findEventsWithOpenPeriods(devices);
+}
 
     void putEvent(TrackedEvent tracked) {
         String eventId = tracked.event().getEventId();
@@ -117,19 +119,17 @@ final class EventStore {
         if (stagedEvents.isEmpty()) {
             return ImmutableList.of();
         }
-        Map<String, NumberedEvent> unsealed = new LinkedHashMap<>(history.getUnsealedEvents());
-        long eventCount = history.getEventCount();
+        UnsealedEvents unsealed = history.getUnsealedEvents();
+long eventCount = history.getEventCount();
         for (TrackedEvent tracked : stagedEvents.values()) {
             String eventId = tracked.event().getEventId();
-            NumberedEvent known = unsealed.get(eventId);
+            NumberedEvent known = unsealed.findEvent(eventId);
             Optional<SealedEventKey> key = known == null ? sealed.findKey(eventId) : Optional.empty();
             if (key.isPresent()) {
                 sealed.replaceEvent(key.get(), tracked);
             } else {
-                unsealed.put(eventId, new NumberedEvent(known == null ? ++eventCount : known.number(), tracked));
-            }
-        }
-        publishUnsealedEvents(unsealed);
+                unsealed = unsealed.withEvent(new NumberedEvent(known == null ? ++eventCount : known.number(), tracked)); } }
+history = new EventHistory(unsealed, sealed);
         ImmutableList<CellEvent> published =
                 stagedEvents.values().stream().map(TrackedEvent::event).collect(toImmutableList());
         stagedEvents.clear();
@@ -138,7 +138,8 @@ final class EventStore {
 
     /** Moves the sealable ones of the entry's events out of the heap, and returns them. */
     List<CellEvent> sealEvents(SealEventsEntry entry) {
-        Map<String, NumberedEvent> unsealed = new LinkedHashMap<>(history.getUnsealedEvents());
+        Map<String, NumberedEvent> unsealed = new LinkedHashMap<>();
+history.getUnsealedEvents().streamMembers().forEach(event -> unsealed.put(event.tracked().event().getEventId(), event));
         List<CellEvent> moved = new ArrayList<>();
         for (String eventId : entry.getEventIdsList()) {
             NumberedEvent event = unsealed.get(eventId);
@@ -209,7 +210,7 @@ final class EventStore {
     }
 
     Stream<SnapshotPart> captureParts() {
-        return history.getUnsealedEvents().values().stream()
+        return history.getUnsealedEvents().streamMembers()
                 .map(event -> SnapshotPart.newBuilder()
                         .setEvent(EventCodec.encodeEvent(event.tracked()).toBuilder()
                                 .setEventNumber(event.number()))
@@ -232,15 +233,6 @@ final class EventStore {
     }
 
     private void publishUnsealedEvents(Map<String, NumberedEvent> unsealed) {
-        history = new EventHistory(ImmutableMap.copyOf(unsealed), sealed);
-        List<TrackedEvent> events =
-                unsealed.values().stream().map(NumberedEvent::tracked).toList();
-        eventList = events.stream().map(TrackedEvent::event).collect(toImmutableList());
-        unfinishedEvents = events.stream()
-                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
-                .collect(toImmutableList());
-        eventsWithOpenPeriods = events.stream()
-                .filter(tracked -> tracked.event().periods().hasOpenCohorts())
-                .collect(toImmutableList());
-    }
+history = new EventHistory(UnsealedEvents.fromList(List.copyOf(unsealed.values())), sealed);
+}
 }

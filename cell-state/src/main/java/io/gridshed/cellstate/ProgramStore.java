@@ -42,9 +42,13 @@ final class ProgramStore {
         return index;
     }
 
+    boolean hasRest() {
+return programs.values().stream().anyMatch(stored -> stored.getProgram().getMinRestMillis() > 0);
+}
+
     /** Returns a new bitmap of those {@code members} whose program has a rest. */
 RoaringBitmap filterDevicesWithRest(RoaringBitmap members) {
-    return programs.values().stream().anyMatch(stored -> stored.getProgram().getMinRestMillis() > 0)
+    return hasRest()
             ? groupByProgram(members, program -> Long.signum(program.getMinRestMillis())).getOrDefault(1L, new RoaringBitmap())
             : new RoaringBitmap();
 }

@@ -17,10 +17,8 @@ import java.util.stream.LongStream;
 /**
  * What one event may return within any minute: the region's share of the fleet's ramp limit, less what its other events
  * return then, and at most the event's own limit. It is a function of committed state.
- *
- * @param events those of the region, with or without that of {@code spec}
  */
-public record RampBudget(List<CellEvent> events, EventSpec spec) {
+public final class RampBudget {
     /** The last lease that is due for renewal ends then. */
     private static final long MAX_CANCEL_MILLIS =
             ControlTiming.MAX_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
@@ -35,7 +33,21 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
 
     private static final double OWN_LIMIT_FRACTION = 0.8;
 
-    /** Returns the shortest restore window for the final load of {@code forecast}. */
+    private final List<EventRamp> events;
+private final EventSpec spec;
+
+/** @param events those of the cell, with or without that of {@code spec} */
+RampBudget(List<CellEvent> events, EventSpec spec) {
+    this.events = events.stream().map(EventRamp::new).toList();
+    this.spec = spec;
+}
+
+public RampBudget(CellState state, EventSpec spec) {
+    events = state.getEventHistory().getUnsealedEvents().getRamps();
+    this.spec = spec;
+}
+
+/** Returns the shortest restore window for the final load of {@code forecast}. */
     public long computeWindowMillis(ReturnForecast forecast) {
         Ramp ramp = Ramp.fromEnd(spec.toBuilder().clearReturnLimits().build(), forecast);
         long windowMillis =
@@ -65,8 +77,7 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
     public void addRamp(ReturnForecast.Builder forecast) {
         ReturnForecast loads = forecast.build();
         Ramp ramp = events.stream()
-                .filter(event -> !isOther(event) && event.getCancelMillis() != 0)
-                .map(Ramp::fromEvent)
+                .filter(own -> !isOther(own) && own.event.getCancelMillis() != 0).map(EventRamp::getRamp)
                 .findAny()
                 .orElseGet(() -> Ramp.fromEnd(spec, loads));
         double leaseLimitWatts = getLeaseLimitWatts((double) loads.getPresentReturnWatts());
@@ -111,7 +122,7 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
         ReturnForecast forecast = CommandTimes.getPlannedBeginMillis(event) > nowMillis
                         && event.periods().superseded().isEmpty()
                 ? ReturnForecast.getDefaultInstance()
-                : getPresentForecast(event);
+                : EventRamp.getPresentForecast(event);
         EventSpec.Builder scheduled =
                 cancel.toBuilder().clearCancelDelayMillis().setCancelReturnWatts(forecast.getPresentReturnWatts());
         if (!cancel.getIsCancelRampLimited() || forecast.getPresentReturnWatts() == 0) {
@@ -141,9 +152,7 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
     /** Returns the decay that begins if the other running events are cancelled too. No schedule could postpone it then. */
     private double sumRunningDecayWatts() {
         return events.stream()
-                .filter(event -> isOther(event) && event.isRunning())
-                .mapToDouble(
-                        event -> Ramp.fromPresent(getPresentForecast(event), 0).getPeakDecayWatts())
+                .filter(other -> isOther(other) && other.event.isRunning()).mapToDouble(other -> Ramp.fromPresent(EventRamp.getPresentForecast(other.event), 0).getPeakDecayWatts())
                 .sum();
     }
 
@@ -189,10 +198,8 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
 
     /** Returns the event's part of the share if the leases of all events expire together. */
     private double getLeaseLimitWatts(double watts) {
-        long otherWatts = events.stream()
-                .filter(this::isOther)
-                .mapToLong(event -> getPresentForecast(event).getPresentReturnWatts())
-                .sum();
+        long otherWatts = 0;
+for (EventRamp other : events) { otherWatts += isOther(other) ? other.presentReturnWatts : 0; }
         return Math.min(getOwnLimitWatts(), getShareWatts() / (1 + otherWatts / Math.max(1, watts)));
     }
 
@@ -210,7 +217,9 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
     }
 
     private double sumOtherPeakWatts(Ramp ramp) {
-        return listOtherRamps(ramp).stream().mapToDouble(Ramp::getPeakWatts).sum();
+        double watts = 0;
+for (EventRamp other : events) { watts += isOther(other) && other.overlaps(ramp) ? other.getPeakWatts() : 0; }
+return watts;
     }
 
     private static double sumSpanWatts(List<Ramp> ramps, long fromMillis) {
@@ -224,22 +233,15 @@ public record RampBudget(List<CellEvent> events, EventSpec spec) {
     /** Returns the ramps of the other events that have a minute in common with {@code ramp}. */
     private List<Ramp> listOtherRamps(Ramp ramp) {
         return events.stream()
-                .filter(event ->
-                        isOther(event) && !event.wasFinishedBy(ramp.decay().startMillis() - SPAN_MILLIS))
-                .map(Ramp::fromEvent)
-                .filter(ramp::overlaps)
+                .filter(other -> isOther(other) && other.overlaps(ramp)).map(EventRamp::getRamp)
                 .toList();
     }
 
-    private static ReturnForecast getPresentForecast(CellEvent event) {
-        return event.assignedDevices().isEmpty()
-                ? ReturnForecast.getDefaultInstance()
-                : event.controllerState().getReturnForecast();
-    }
+    
 
-    private boolean isOther(CellEvent event) {
-        return !event.getEventId().equals(spec.getEventId());
-    }
+    private boolean isOther(EventRamp other) {
+return other.eventId.hashCode() != spec.getEventId().hashCode() || !other.eventId.equals(spec.getEventId());
+}
 
     private double getShareWatts() {
         return spec.getRampShareWattsPerMinute() == 0

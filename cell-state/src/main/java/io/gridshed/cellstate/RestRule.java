@@ -34,7 +34,8 @@ private final RoaringBitmap interruptedDevices = new RoaringBitmap();
         this.data = data;
         this.spec = spec;
         this.timeMillis = timeMillis;
-        for (TrackedEvent tracked : data.events.getEventsWithOpenPeriods()) {
+        if (candidates.isEmpty() || !data.programs.hasRest()) { return; }
+for (TrackedEvent tracked : data.events.findEventsWithOpenPeriods(candidates)) {
             EventPeriods periods = tracked.event().periods();
             interruptedDevices.or(RoaringBitmap.and(
                     RoaringBitmap.or(periods.interruptedDevices(), periods.findDevicesWithStartBy()), candidates));

@@ -1,5 +1,8 @@
 package io.gridshed.cellstate;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
+import java.util.Set;
 import io.gridshed.cellstate.selection.CandidateTable;
 import io.gridshed.cellstate.selection.EventDesigns;
 import io.gridshed.proto.cell.EventSpec;
@@ -37,7 +40,8 @@ final class RosterWriter {
     /** A cache of the store, for unfinished events. */
     private final Map<String, Summary> summariesByEventId = new HashMap<>();
 
-    private final RoaringBitmap changedDevices = new RoaringBitmap();
+    private final Set<EventChunk> startedChunks = Collections.newSetFromMap(new WeakHashMap<>());
+private final RoaringBitmap changedDevices = new RoaringBitmap();
 
     RosterWriter(CellData data) {
         this.data = data;
@@ -48,12 +52,11 @@ final class RosterWriter {
         if (data.version.isVersion5()) {
             return;
         }
-        for (TrackedEvent tracked : data.events.getUnfinishedEvents()) {
-            CellEvent event = tracked.event();
-            if (event.isRunning() && event.getRoundNumber() > 0 && isStartUnrecorded(event, context)) {
-                recordEligibleDevices(event, new RoaringBitmap(), context);
-            }
-        }
+        for (EventChunk chunk : data.events.getHistory().getUnsealedChunks()) {
+    if (!startedChunks.contains(chunk) && recordStarts(chunk, context)) {
+        startedChunks.add(chunk);
+    }
+}
         if (summariesByEventId.size() > data.events.getUnfinishedEvents().size()) {
             summariesByEventId
                     .keySet()
@@ -62,6 +65,20 @@ final class RosterWriter {
                             .collect(Collectors.toSet()));
         }
     }
+
+    /** Returns whether each running event's start has been recorded, after which only a change of the event can call for another entry. */
+private boolean recordStarts(EventChunk chunk, EntryContext context) {
+    boolean areAllRecorded = true;
+    for (CellEvent event : chunk.getEvents()) {
+        if (event.isRunning() && event.getRoundNumber() > 0) {
+            if (isStartUnrecorded(event, context)) {
+                recordEligibleDevices(event, new RoaringBitmap(), context);
+            }
+            areAllRecorded &= event.getSpec().getStartMillis() <= context.timeMillis() && !isStartUnrecorded(event, context);
+        }
+    }
+    return areAllRecorded;
+}
 
     /** Call it with the event that {@code round} has produced. */
     void recordRound(CellEvent event, RoundEntry round, EntryContext context) {

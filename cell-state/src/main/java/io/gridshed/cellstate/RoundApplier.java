@@ -197,10 +197,7 @@ final class RoundApplier {
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
         SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.limitCohorts();
         // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
-        if (!eligibility.hasDurationLimits()
-                && earlierCohorts.isEmpty()
-                && data.events.getUnfinishedEvents().stream()
-                        .allMatch(unfinished -> unfinished.limitCohorts().isEmpty())) {
+        if (!eligibility.hasDurationLimits() && earlierCohorts.isEmpty() && data.events.getHistory().getUnsealedChunks().stream().noneMatch(chunk -> chunk.hasLimitCohorts)) {
             return Map.of(NO_LIMIT, added);
         }
         Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();

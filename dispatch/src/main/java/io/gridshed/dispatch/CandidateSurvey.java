@@ -1,5 +1,7 @@
 package io.gridshed.dispatch;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.gridshed.cellstate.selection.KeyedOrder;
 import io.gridshed.registry.device.DeviceField;
 import io.gridshed.cellstate.CellState;
@@ -88,7 +90,8 @@ private final CandidateScan scan;
         private final double[] ratiosByOwnCell = new double[SurveyCells.FIRST_HOME_CELL];
         private final byte[] stratumCodes = new byte[deviceCounts.length];
         private final EventDesign.Builder design = EventDesign.newBuilder();
-        private final PowerRatios ratios;
+        private final IntList occupiedCells = new IntArrayList();
+private final PowerRatios ratios;
         private final int[] deviceIndexes;
         /** Parallel to {@link #deviceIndexes}. */
         private final char[] deviceCells;
@@ -128,7 +131,7 @@ private void addDevice(int ownCell, int cell, int ratedWatts, int useCount) {
         ratiosByOwnCell[ownCell] = ratios.getRatio(ownCell);
     }
     totalControllableWatts[cell] += ratiosByOwnCell[ownCell] * ratedWatts;
-    deviceCounts[cell]++;
+    if (deviceCounts[cell]++ == 0) { occupiedCells.add(cell); }
     unusedCounts[cell] += useCount == 0 ? 1 : 0;
     totalRatedWatts[cell] += ratedWatts;
 }
@@ -158,9 +161,7 @@ private void addDevice(int ownCell, int cell, int ratedWatts, int useCount) {
         }
 
         private int[] listCells(int firstCell, int endCell) {
-            return IntStream.range(firstCell, endCell)
-                    .filter(cell -> deviceCounts[cell] > 0)
-                    .toArray();
+            return occupiedCells.intStream().filter(cell -> cell >= firstCell && cell < endCell).sorted().toArray();
         }
 
         private boolean hasSize(int[] cells, ClassSize minimum) {

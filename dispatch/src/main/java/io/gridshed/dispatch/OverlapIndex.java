@@ -1,5 +1,11 @@
 package io.gridshed.dispatch;
 
+import io.gridshed.cellstate.EventChunk;
+import com.google.common.collect.Sets;
+import java.util.function.BiConsumer;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.cellstate.CellEvent;
@@ -66,7 +72,13 @@ final class OverlapIndex {
     private final DeviceCounts useCounts = new DeviceCounts();
     private final DeviceCounts minimumHoldoutCounts = new DeviceCounts();
     private final DeviceCounts emergencyHoldoutCounts = new DeviceCounts();
-    private long indexedLogIndex = -1;
+    /** Of the unfinished events. */
+private final NavigableMap<Long, Long> holdoutKeysByNumber = new TreeMap<>();
+
+private @Nullable EventHistory indexedHistory;
+private Set<EventChunk> indexedChunks = Set.of();
+private long unsealedUnstartedCount;
+private long finishedOrderKeySum;
     private long holdoutKey;
     private long unstartedCount;
 
@@ -155,45 +167,74 @@ final class OverlapIndex {
         }
     }
 
-    private void indexEvents() {
-        long appliedIndex = state.getAppliedIndex();
-        if (appliedIndex == indexedLogIndex) {
-            return;
-        }
-        EventHistory history = state.getEventHistory();
-        unstartedCount = history.getSealedTotals().getUnstartedCount();
-        long unusedKey = state.getEpoch() + history.getSealedTotals().getOrderKeySum();
-        Set<String> endedEventIds = new HashSet<>(contributionsByEventId.keySet());
-        finishedEventsByNumber.clear();
-        HoldoutDesign shared = null;
-        for (Map.Entry<Long, CellEvent> entry : history.indexUnsealedEvents().entrySet()) {
-            CellEvent event = entry.getValue();
-            if (event.selectedDevices().isEmpty()) {
-                continue;
-            }
-            unstartedCount += event.selectedDevices().getLongCardinality()
-                    - event.periods().devices().getLongCardinality();
-            Contribution previous = contributionsByEventId.get(event.getEventId());
-            if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
-                endedEventIds.remove(event.getEventId());
-                shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
-                if (previous == null || !previous.isCurrent(event)) {
-                    var next = new Contribution(event, event.periods().devices(), findHoldout(event));
-                    replaceContribution(previous, next);
-                    contributionsByEventId.put(event.getEventId(), next);
-                }
-                continue;
-            }
-            unusedKey += event.design().getOrderKey();
-            finishedEventsByNumber.put(entry.getKey(), event);
-        }
+    @SuppressWarnings("ReferenceEquality") // A history is immutable.
+private void indexEvents() {
+    long epoch = state.getEpoch();
+    EventHistory history = state.getEventHistory();
+    if (history != indexedHistory) {
+        List<EventChunk> chunks = history.getUnsealedChunks();
+        Set<EventChunk> present = new HashSet<>(chunks);
+        Set<String> endedEventIds = new HashSet<>();
+        Sets.difference(indexedChunks, present).forEach(chunk -> removeChunk(chunk, endedEventIds));
+        chunks.stream().filter(chunk -> !indexedChunks.contains(chunk)).forEach(chunk -> addChunk(chunk, endedEventIds));
         for (String eventId : endedEventIds) {
             Contribution ended = requireNonNull(contributionsByEventId.remove(eventId));
             replaceContribution(ended, createEmptyContribution(ended.event()));
         }
-        holdoutKey = shared == null ? HashCommon.murmurHash3(unusedKey) : shared.getKey();
-        indexedLogIndex = appliedIndex;
+        indexedChunks = present;
+        indexedHistory = history;
     }
+    unstartedCount = history.getSealedTotals().getUnstartedCount() + unsealedUnstartedCount;
+    holdoutKey = holdoutKeysByNumber.isEmpty()
+            ? HashCommon.murmurHash3(epoch + history.getSealedTotals().getOrderKeySum() + finishedOrderKeySum)
+            : holdoutKeysByNumber.lastEntry().getValue();
+}
+
+private void removeChunk(EventChunk chunk, Set<String> endedEventIds) {
+    forEachSelectingEvent(chunk, (number, event) -> {
+        unsealedUnstartedCount -= countUnstarted(event);
+        if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
+            finishedOrderKeySum -= event.design().getOrderKey();
+            finishedEventsByNumber.remove(number);
+        } else {
+            endedEventIds.add(event.getEventId());
+            holdoutKeysByNumber.remove(number);
+        }
+    });
+}
+
+private void addChunk(EventChunk chunk, Set<String> endedEventIds) {
+    forEachSelectingEvent(chunk, (number, event) -> {
+        unsealedUnstartedCount += countUnstarted(event);
+        if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
+            finishedOrderKeySum += event.design().getOrderKey();
+            finishedEventsByNumber.put(number, event);
+            return;
+        }
+        endedEventIds.remove(event.getEventId());
+        if (event.design().hasHoldout()) {
+            holdoutKeysByNumber.put(number, event.design().getHoldout().getKey());
+        }
+        Contribution previous = contributionsByEventId.get(event.getEventId());
+        if (previous == null || !previous.isCurrent(event)) {
+            var next = new Contribution(event, event.periods().devices(), findHoldout(event));
+            replaceContribution(previous, next);
+            contributionsByEventId.put(event.getEventId(), next);
+        }
+    });
+}
+
+private static void forEachSelectingEvent(EventChunk chunk, BiConsumer<Long, CellEvent> consumer) {
+    for (int position = 0; position < chunk.getEvents().size(); position++) {
+        if (!chunk.getEvents().get(position).selectedDevices().isEmpty()) {
+            consumer.accept(chunk.getEventNumber(position), chunk.getEvents().get(position));
+        }
+    }
+}
+
+private static long countUnstarted(CellEvent event) {
+    return event.selectedDevices().getLongCardinality() - event.periods().devices().getLongCardinality();
+}
 
     private void replaceContribution(@Nullable Contribution known, Contribution next) {
         Contribution previous = known == null ? createEmptyContribution(next.event()) : known;

@@ -91,7 +91,7 @@ final class ReturnController {
 
     /** A cancel keeps no rebound limit, since it renews no lease. */
     private void forecastCancel(ReturnForecast.Builder forecast) {
-        new RampBudget(state.getEvents(), spec).addRamp(forecast);
+        new RampBudget(state, spec).addRamp(forecast);
         EventSpec cancelled = spec.toBuilder()
                 .clearReturnLimits()
                 .setEndMillis(event.getCancelMillis())

@@ -46,7 +46,7 @@ record ReturnPlanner(
         if (spec.getRampShareWattsPerMinute() != 0 || Double.isFinite(ReturnLimitShares.getRampLimitWatts(spec))) {
             forecast.addAllPresentDecayWatts(computeDecayWatts(present)).addAllFinalDecayWatts(computeDecayWatts(last));
         }
-        var budget = new RampBudget(state.getEvents(), spec);
+        var budget = new RampBudget(state, spec);
         budget.addRamp(forecast);
         forecast.setRampWindowMillis(budget.computeWindowMillis(forecast.build()));
 

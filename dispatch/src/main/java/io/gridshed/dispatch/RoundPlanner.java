@@ -257,7 +257,7 @@ public final class RoundPlanner {
                         || (spec.hasActions() && !spec.getActions().equals(round.getDefaultActions())))
                 .setLeaseStaggerMillis(Math.max(
                         event.controllerState().getLeaseStaggerMillis(),
-                        new RampBudget(state.getEvents(), spec).computeLeaseStaggerMillis(forecast)));
+                        new RampBudget(state, spec).computeLeaseStaggerMillis(forecast)));
         int unshownCount = added.getCardinality()
                 + released.getCardinality()
                 + inputs.samples().stream()

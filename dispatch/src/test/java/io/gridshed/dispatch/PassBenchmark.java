@@ -28,7 +28,8 @@ private static final long RAMP_SHARE_WATTS_PER_MINUTE = 100_000_000;
         region.enrollDevices(deviceCount, FEEDER_COUNT);
         region.advanceRound(deviceCount);
         region.commitPresence();
-        System.out.printf("start_ms=%d%n", measureMillis(() -> feeders.forEach(feeder -> {
+        region.planner.refreshSurvey(region.nowMillis);
+System.out.printf("start_ms=%d%n", measureMillis(() -> feeders.forEach(feeder -> {
 EventSpec.Builder spec = region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
 .setRampShareWattsPerMinute(RAMP_SHARE_WATTS_PER_MINUTE).setScope(EventScope.newBuilder().addFeeders(feeder));
 var _ = region.planner.quoteCapacity(spec.build(), region.nowMillis);
