@@ -1,6 +1,5 @@
 package io.gridshed.cellstate;
 
-import java.util.Arrays;
 import static io.gridshed.cellstate.selection.CandidateTable.BLOCK_SIZE;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import io.gridshed.registry.format.Bitmaps;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.CharBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,13 +30,14 @@ final class BlockPatches {
             return Optional.empty();
         }
         char[] before = decodeCells(oldCells);
-char[] after = decodeCells(newCells);
+        char[] after = decodeCells(newCells);
         BlockPatch.Builder patch = BlockPatch.newBuilder()
                 .setBlockIndex(blockIndex)
                 .setToggledDevices(Bitmaps.encodeBitmap(toggledDevices));
         RoaringBitmap changed = Bitmaps.filterBitmap(
-RoaringBitmap.bitmapOfRange(0, Arrays.equals(before, after) ? 0 : after.length), offset -> after[offset] != before[offset]);
-Bitmaps.groupBitmap(changed, offset -> after[offset] - (long) before[offset])
+                RoaringBitmap.bitmapOfRange(0, Arrays.equals(before, after) ? 0 : after.length),
+                offset -> after[offset] != before[offset]);
+        Bitmaps.groupBitmap(changed, offset -> after[offset] - (long) before[offset])
                 .forEach((difference, offsets) -> patch.addCellShiftsBuilder()
                         .setDifference(difference.intValue())
                         .setOffsets(Bitmaps.encodeBitmap(offsets)));
@@ -46,12 +47,12 @@ Bitmaps.groupBitmap(changed, offset -> after[offset] - (long) before[offset])
     /** A patch of another version of the block gives wrong cells. Like stale ones, those change no selection. */
     static ByteString shiftCells(ByteString oldCells, BlockPatch patch) {
         char[] cells = decodeCells(oldCells);
-for (BlockPatch.CellShift shift : patch.getCellShiftsList()) {
-    Bitmaps.decodeBitmap(shift.getOffsets())
-            .selectRange(0, cells.length)
-            .forEach((int offset) -> cells[offset] = (char) (cells[offset] + shift.getDifference()));
-}
-return encodeCells(cells);
+        for (BlockPatch.CellShift shift : patch.getCellShiftsList()) {
+            Bitmaps.decodeBitmap(shift.getOffsets())
+                    .selectRange(0, cells.length)
+                    .forEach((int offset) -> cells[offset] = (char) (cells[offset] + shift.getDifference()));
+        }
+        return encodeCells(cells);
     }
 
     static RoaringBitmap getToggledDevices(BlockPatch patch) {
@@ -61,16 +62,16 @@ return encodeCells(cells);
     }
 
     static char[] decodeCells(ByteString block) {
-    var cells = new char[block.size() / Character.BYTES];
-    viewCells(block.asReadOnlyByteBuffer()).get(cells);
-    return cells;
-}
+        var cells = new char[block.size() / Character.BYTES];
+        viewCells(block.asReadOnlyByteBuffer()).get(cells);
+        return cells;
+    }
 
     static ByteString encodeCells(char[] cells) {
-    ByteBuffer bytes = ByteBuffer.allocate(cells.length * Character.BYTES);
-    viewCells(bytes).put(cells);
-    return UnsafeByteOperations.unsafeWrap(bytes.array());
-}
+        ByteBuffer bytes = ByteBuffer.allocate(cells.length * Character.BYTES);
+        viewCells(bytes).put(cells);
+        return UnsafeByteOperations.unsafeWrap(bytes.array());
+    }
 
     private static CharBuffer viewCells(ByteBuffer bytes) {
         return bytes.order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();

@@ -1,19 +1,16 @@
 package io.gridshed.cellstate;
 
-import io.gridshed.registry.format.Bitmaps;
 import static io.gridshed.cellstate.selection.CandidateTable.BLOCK_SIZE;
 
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.cellstate.selection.CandidateTable;
 import io.gridshed.cellstate.selection.DeviceSets;
 import io.gridshed.cellstate.selection.Holdout;
 import io.gridshed.cellstate.selection.SurveyCells;
 import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.registry.device.RandomizationUnits;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import io.gridshed.registry.format.Bitmaps;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
@@ -59,19 +56,19 @@ final class CandidateIndexer {
                         ? useCounts[deviceIndex - firstDeviceIndex]
                         : countUses(data, deviceIndex);
         RandomizationUnits units = data.registry.getUnits();
-var keys = ImmutableIntArray.builder(useCounts.length);
-Bitmaps.forEachBatch(range, batch -> {
-    int[] ownCells = SurveyCells.findOwnCells(data.registry, batch, getUseCount);
-    int[] batchCells = SurveyCells.findCells(data.registry, batch, ownCells, getUseCount);
-for (int i = 0; i < batch.length; i++) {
-    computedCells[batch[i] - firstDeviceIndex] = (char) batchCells[i];
-}
-    keys.addAll(units.getRankKeys(batch));
-});
-cells = BlockPatches.encodeCells(computedCells);
-ImmutableIntArray allKeys = keys.build();
-rankKeys = allKeys.equals(ImmutableIntArray.copyOf(range.toArray())) ? ImmutableIntArray.of() : allKeys;
-}
+        var keys = ImmutableIntArray.builder(useCounts.length);
+        Bitmaps.forEachBatch(range, batch -> {
+            int[] ownCells = SurveyCells.findOwnCells(data.registry, batch, getUseCount);
+            int[] batchCells = SurveyCells.findCells(data.registry, batch, ownCells, getUseCount);
+            for (int i = 0; i < batch.length; i++) {
+                computedCells[batch[i] - firstDeviceIndex] = (char) batchCells[i];
+            }
+            keys.addAll(units.getRankKeys(batch));
+        });
+        cells = BlockPatches.encodeCells(computedCells);
+        ImmutableIntArray allKeys = keys.build();
+        rankKeys = allKeys.equals(ImmutableIntArray.copyOf(range.toArray())) ? ImmutableIntArray.of() : allKeys;
+    }
 
     private static int countUses(CellData data, int deviceIndex) {
         return (int) data.events.getUnfinishedEvents().stream()
@@ -100,14 +97,18 @@ rankKeys = allKeys.equals(ImmutableIntArray.copyOf(range.toArray())) ? Immutable
                 RoaringBitmap.xor(RoaringBitmap.and(range, table.sets().eligible()), sets.eligible());
         int otherCellCount = 0;
         ByteString committed = table.getCellBlock(blockIndex);
-if (!committed.equals(cells) || !rankKeys.equals(table.getRankKeyBlock(blockIndex))) {
-    char[] committedCells = BlockPatches.decodeCells(committed);
-    char[] computedCells = BlockPatches.decodeCells(cells);
-    for (int offset = 0; offset < computedCells.length; offset++) {
-        int rankKey = rankKeys.isEmpty() ? firstDeviceIndex + offset : rankKeys.get(offset);
-        otherCellCount += offset < committedCells.length && committedCells[offset] == computedCells[offset] && table.getRankKey(firstDeviceIndex + offset) == rankKey ? 0 : 1;
-    }
-}
+        if (!committed.equals(cells) || !rankKeys.equals(table.getRankKeyBlock(blockIndex))) {
+            char[] committedCells = BlockPatches.decodeCells(committed);
+            char[] computedCells = BlockPatches.decodeCells(cells);
+            for (int offset = 0; offset < computedCells.length; offset++) {
+                int rankKey = rankKeys.isEmpty() ? firstDeviceIndex + offset : rankKeys.get(offset);
+                otherCellCount += offset < committedCells.length
+                                && committedCells[offset] == computedCells[offset]
+                                && table.getRankKey(firstDeviceIndex + offset) == rankKey
+                        ? 0
+                        : 1;
+            }
+        }
         return new CandidateTable.Staleness(
                 stale.getCardinality() + otherCellCount,
                 table.sets().findDifferences(range, sets).getCardinality(),

@@ -38,7 +38,10 @@ final class ConfirmationApplier {
                                 editor -> editor.confirmStates(
                                         data.version.isVersion5()
                                                 ? confirmed
-                                                : data.periods.omitDevicesInOtherRamps(RoaringBitmap.and(confirmed, periods.findUnconfirmedDevices()), tracked.event().getEventId(), observedLogIndex),
+                                                : data.periods.omitDevicesInOtherRamps(
+                                                        RoaringBitmap.and(confirmed, periods.findUnconfirmedDevices()),
+                                                        tracked.event().getEventId(),
+                                                        observedLogIndex),
                                         observedLogIndex)));
             }
         }

@@ -1,6 +1,5 @@
 package io.gridshed.cellstate;
 
-import io.gridshed.proto.cell.EventScope;
 import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.Program;
 import io.gridshed.proto.cell.Shadow;
@@ -12,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Decides which devices one event may hold at one time. Planning and applying a round both use it. */
@@ -22,7 +20,7 @@ final class Eligibility {
     private final String eventId;
     private final long timeMillis;
     private final boolean hasOtherEvents;
-    
+
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap countedDevices;
     private final RoaringBitmap exhaustedDevices;
@@ -35,7 +33,7 @@ final class Eligibility {
         eventId = spec.getEventId();
         hasOtherEvents = data.events.getUnfinishedEvents().stream()
                 .anyMatch(other -> !other.event().getEventId().equals(eventId));
-        
+
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
         countedDevices = ownEvent.map(own -> own.event().periods().findDevices(EventSteps.getLimitLogIndex(spec)))
@@ -57,29 +55,33 @@ final class Eligibility {
                 deviceIndex -> data.registry.getOwnershipStartMillis(deviceIndex) > timeMillis));
         // Most devices pass, and adding a device to a bitmap costs more than checking it.
         unrestricted.andNot(ScopeFilter.findDevicesOutside(spec.getScope(), data.devices, unrestricted));
-var rests = new RestRule(data, spec, timeMillis, unrestricted);
-unrestricted.andNot(Bitmaps.filterBitmap(findDevicesNearLimits(unrestricted, rests), deviceIndex -> !isWithinProgramLimits(deviceIndex, rests)));
-if (hasOtherEvents) {
-    unrestricted.andNot(Bitmaps.filterBitmap(data.shadows.filterAssignedDevices(unrestricted), deviceIndex -> !isObtainable(deviceIndex, rests)));
-}
-return data.registry.getUnits().keepWholeUnits(unrestricted);
+        var rests = new RestRule(data, spec, timeMillis, unrestricted);
+        unrestricted.andNot(Bitmaps.filterBitmap(
+                findDevicesNearLimits(unrestricted, rests), deviceIndex -> !isWithinProgramLimits(deviceIndex, rests)));
+        if (hasOtherEvents) {
+            unrestricted.andNot(Bitmaps.filterBitmap(
+                    data.shadows.filterAssignedDevices(unrestricted),
+                    deviceIndex -> !isObtainable(deviceIndex, rests)));
+        }
+        return data.registry.getUnits().keepWholeUnits(unrestricted);
     }
 
     /** Returns those {@code devices} that the strictest limits of all programs would exclude. The others are within their own. */
-private RoaringBitmap findDevicesNearLimits(RoaringBitmap devices, RestRule rests) {
-    var near = new RoaringBitmap();
-    programs.values().stream()
-            .mapToInt(Program::getMaxEventsPerSeason)
-            .filter(maxCount -> maxCount > 0)
-            .min()
-            .ifPresent(maxCount -> near.or(data.devices.filterByMinimum(DeviceField.SEASON_EVENT_COUNT, devices, maxCount)));
-    programs.values().stream()
-            .mapToLong(Program::getMinRestMillis)
-            .filter(restMillis -> restMillis != 0)
-            .max()
-            .ifPresent(restMillis -> near.or(rests.findRecentlyCurtailed(devices, restMillis)));
-    return near;
-}
+    private RoaringBitmap findDevicesNearLimits(RoaringBitmap devices, RestRule rests) {
+        var near = new RoaringBitmap();
+        programs.values().stream()
+                .mapToInt(Program::getMaxEventsPerSeason)
+                .filter(maxCount -> maxCount > 0)
+                .min()
+                .ifPresent(maxCount ->
+                        near.or(data.devices.filterByMinimum(DeviceField.SEASON_EVENT_COUNT, devices, maxCount)));
+        programs.values().stream()
+                .mapToLong(Program::getMinRestMillis)
+                .filter(restMillis -> restMillis != 0)
+                .max()
+                .ifPresent(restMillis -> near.or(rests.findRecentlyCurtailed(devices, restMillis)));
+        return near;
+    }
 
     /** Returns a new bitmap of those {@code devices} that are exempt or opted out of {@code eventId}, or have left the region. */
     static RoaringBitmap findRestrictedDevices(CellData data, String eventId, RoaringBitmap devices) {
@@ -150,12 +152,17 @@ private RoaringBitmap findDevicesNearLimits(RoaringBitmap devices, RestRule rest
      */
     static RoaringBitmap findBusyDevices(
             CellData data, String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis) {
-        if (beginMillis <= timeMillis) { return new RoaringBitmap(); }
-var busy = new RoaringBitmap();
-for (TrackedEvent other : data.events.getUnfinishedEvents()) {
-if (!other.event().getEventId().equals(eventId)) {
-busy.or(RoaringBitmap.and(candidates, other.event().assignedDevices())); } }
-return Bitmaps.filterBitmap(busy,
+        if (beginMillis <= timeMillis) {
+            return new RoaringBitmap();
+        }
+        var busy = new RoaringBitmap();
+        for (TrackedEvent other : data.events.getUnfinishedEvents()) {
+            if (!other.event().getEventId().equals(eventId)) {
+                busy.or(RoaringBitmap.and(candidates, other.event().assignedDevices()));
+            }
+        }
+        return Bitmaps.filterBitmap(
+                busy,
                 deviceIndex -> data.shadows.getShadow(deviceIndex).getNotBeforeMillis() < beginMillis
                         && getHeldUntilMillis(data, deviceIndex) > timeMillis);
     }

@@ -24,7 +24,7 @@ public final class EventChunk {
     final ImmutableList<TrackedEvent> unfinishedEvents;
     final ImmutableList<TrackedEvent> eventsWithOpenPeriods;
     final ImmutableList<EventRamp> ramps;
-final boolean hasLimitCohorts;
+    final boolean hasLimitCohorts;
     private final ImmutableList<CellEvent> events;
     private final Supplier<RoaringBitmap> commandedDevices;
 
@@ -41,8 +41,9 @@ final boolean hasLimitCohorts;
                 .map(NumberedEvent::tracked)
                 .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
                 .collect(toImmutableList());
-        hasLimitCohorts = unfinishedEvents.stream().anyMatch(tracked -> !tracked.limitCohorts().isEmpty());
-eventsWithOpenPeriods = members.stream()
+        hasLimitCohorts = unfinishedEvents.stream()
+                .anyMatch(tracked -> !tracked.limitCohorts().isEmpty());
+        eventsWithOpenPeriods = members.stream()
                 .map(NumberedEvent::tracked)
                 .filter(tracked -> tracked.event().periods().hasOpenCohorts())
                 .collect(toImmutableList());
@@ -74,7 +75,8 @@ eventsWithOpenPeriods = members.stream()
         changed.set(position, member);
         CellEvent event = member.tracked().event();
         return event.selectedDevices() == events.get(position).selectedDevices()
-                        && event.periods().devices() == events.get(position).periods().devices()
+                        && event.periods().devices()
+                                == events.get(position).periods().devices()
                 ? new EventChunk(changed, commandedDevices)
                 : new EventChunk(changed);
     }
@@ -83,7 +85,8 @@ eventsWithOpenPeriods = members.stream()
     private static Supplier<RoaringBitmap> createUnion(List<NumberedEvent> members) {
         RoaringBitmap[] parts = members.stream()
                 .map(member -> member.tracked().event())
-                .flatMap(event -> Stream.of(event.selectedDevices(), event.periods().devices()))
+                .flatMap(event ->
+                        Stream.of(event.selectedDevices(), event.periods().devices()))
                 .toArray(RoaringBitmap[]::new);
         return () -> FastAggregation.or(parts);
     }

@@ -1,6 +1,5 @@
 package io.gridshed.cellstate;
 
-import com.google.common.collect.ImmutableMap;
 import io.gridshed.proto.cell.SealedTotals;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,10 @@ import org.roaringbitmap.RoaringBitmap;
 public final class EventHistory {
     /** @param number from 1, in the order in which the region received its events */
     record NumberedEvent(long number, TrackedEvent tracked, EventRamp ramp) {
-NumberedEvent(long number, TrackedEvent tracked) { this(number, tracked, new EventRamp(tracked.event())); } }
+        NumberedEvent(long number, TrackedEvent tracked) {
+            this(number, tracked, new EventRamp(tracked.event()));
+        }
+    }
 
     private final UnsealedEvents unsealed;
     private final SealedEvents sealed;
@@ -94,9 +96,10 @@ NumberedEvent(long number, TrackedEvent tracked) { this(number, tracked, new Eve
     }
 
     /** Returns the unsealed events, oldest first. */
-public List<EventChunk> getUnsealedChunks() {
-    return unsealed.getChunks();
-}
+    public List<EventChunk> getUnsealedChunks() {
+        return unsealed.getChunks();
+    }
+
     UnsealedEvents getUnsealedEvents() {
         return unsealed;
     }

@@ -3,10 +3,8 @@ package io.gridshed.cellstate;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import io.gridshed.cellstate.EventHistory.NumberedEvent;
 import io.gridshed.proto.cell.AssignmentCause;
-import io.gridshed.proto.cell.EventPhase;
 import io.gridshed.proto.cell.SealEventsEntry;
 import io.gridshed.proto.cell.SealedEventKey;
 import io.gridshed.proto.cell.ShadowKind;
@@ -42,7 +40,6 @@ final class EventStore {
     private final Map<String, DeviceOffsets> offsetsByEventId = new ConcurrentHashMap<>();
 
     private volatile EventHistory history;
-    
 
     /** The changes of a batch that release devices for one cause share one record in the history. */
     private record Release(String eventId, AssignmentCause cause, EntryContext context) {}
@@ -84,12 +81,13 @@ final class EventStore {
     }
 
     ImmutableList<TrackedEvent> getEventsWithOpenPeriods() {
-        return history.getUnsealedEvents().getEventsWithOpenPeriods(); }
+        return history.getUnsealedEvents().getEventsWithOpenPeriods();
+    }
 
-/** Returns at least those of {@link #getEventsWithOpenPeriods} that have commanded one of {@code devices}, in the same order. */
-List<TrackedEvent> findEventsWithOpenPeriods(RoaringBitmap devices) {
-    return history.getUnsealedEvents().findEventsWithOpenPeriods(devices);
-}
+    /** Returns at least those of {@link #getEventsWithOpenPeriods} that have commanded one of {@code devices}, in the same order. */
+    List<TrackedEvent> findEventsWithOpenPeriods(RoaringBitmap devices) {
+        return history.getUnsealedEvents().findEventsWithOpenPeriods(devices);
+    }
 
     void putEvent(TrackedEvent tracked) {
         String eventId = tracked.event().getEventId();
@@ -120,7 +118,7 @@ List<TrackedEvent> findEventsWithOpenPeriods(RoaringBitmap devices) {
             return ImmutableList.of();
         }
         UnsealedEvents unsealed = history.getUnsealedEvents();
-long eventCount = history.getEventCount();
+        long eventCount = history.getEventCount();
         for (TrackedEvent tracked : stagedEvents.values()) {
             String eventId = tracked.event().getEventId();
             NumberedEvent known = unsealed.findEvent(eventId);
@@ -128,8 +126,11 @@ long eventCount = history.getEventCount();
             if (key.isPresent()) {
                 sealed.replaceEvent(key.get(), tracked);
             } else {
-                unsealed = unsealed.withEvent(new NumberedEvent(known == null ? ++eventCount : known.number(), tracked)); } }
-history = new EventHistory(unsealed, sealed);
+                unsealed =
+                        unsealed.withEvent(new NumberedEvent(known == null ? ++eventCount : known.number(), tracked));
+            }
+        }
+        history = new EventHistory(unsealed, sealed);
         ImmutableList<CellEvent> published =
                 stagedEvents.values().stream().map(TrackedEvent::event).collect(toImmutableList());
         stagedEvents.clear();
@@ -139,7 +140,9 @@ history = new EventHistory(unsealed, sealed);
     /** Moves the sealable ones of the entry's events out of the heap, and returns them. */
     List<CellEvent> sealEvents(SealEventsEntry entry) {
         Map<String, NumberedEvent> unsealed = new LinkedHashMap<>();
-history.getUnsealedEvents().streamMembers().forEach(event -> unsealed.put(event.tracked().event().getEventId(), event));
+        history.getUnsealedEvents()
+                .streamMembers()
+                .forEach(event -> unsealed.put(event.tracked().event().getEventId(), event));
         List<CellEvent> moved = new ArrayList<>();
         for (String eventId : entry.getEventIdsList()) {
             NumberedEvent event = unsealed.get(eventId);
@@ -210,7 +213,8 @@ history.getUnsealedEvents().streamMembers().forEach(event -> unsealed.put(event.
     }
 
     Stream<SnapshotPart> captureParts() {
-        return history.getUnsealedEvents().streamMembers()
+        return history.getUnsealedEvents()
+                .streamMembers()
                 .map(event -> SnapshotPart.newBuilder()
                         .setEvent(EventCodec.encodeEvent(event.tracked()).toBuilder()
                                 .setEventNumber(event.number()))
@@ -233,6 +237,6 @@ history.getUnsealedEvents().streamMembers().forEach(event -> unsealed.put(event.
     }
 
     private void publishUnsealedEvents(Map<String, NumberedEvent> unsealed) {
-history = new EventHistory(UnsealedEvents.fromList(List.copyOf(unsealed.values())), sealed);
-}
+        history = new EventHistory(UnsealedEvents.fromList(List.copyOf(unsealed.values())), sealed);
+    }
 }

@@ -51,24 +51,31 @@ final class PeriodStore {
     /** Returns a new bitmap of the devices whose confirmation would change a period. */
     RoaringBitmap findUnconfirmedDevices() {
         return RoaringBitmap.or(events.getEventsWithOpenPeriods().stream()
-.map(tracked -> omitDevicesInOtherRamps(tracked.event().periods().findUnconfirmedDevices(), tracked.event().getEventId(), Long.MAX_VALUE)).iterator());
+                .map(tracked -> omitDevicesInOtherRamps(
+                        tracked.event().periods().findUnconfirmedDevices(),
+                        tracked.event().getEventId(),
+                        Long.MAX_VALUE))
+                .iterator());
     }
 
     /**
- * Returns a new bitmap of {@code members}, without those that have had a ramp of another event than {@code eventId} since
- * {@code logIndex} or earlier. A ramp continues whichever curtailment the device holds, so its confirmation does not end one of {@code eventId}.
- */
-RoaringBitmap omitDevicesInOtherRamps(RoaringBitmap members, String eventId, long logIndex) {
-    RoaringBitmap remaining = members.clone();
-    for (TrackedEvent other : members.isEmpty() ? List.<TrackedEvent>of() : events.findEventsWithOpenPeriods(members)) {
-        for (PeriodCohort cohort : other.event().periods().current()) {
-            if (cohort.isRamp() && cohort.period().getCommandIndex() <= logIndex && !other.event().getEventId().equals(eventId)) {
-                remaining.andNot(cohort.devices());
+     * Returns a new bitmap of {@code members}, without those that have had a ramp of another event than {@code eventId} since
+     * {@code logIndex} or earlier. A ramp continues whichever curtailment the device holds, so its confirmation does not end one of {@code eventId}.
+     */
+    RoaringBitmap omitDevicesInOtherRamps(RoaringBitmap members, String eventId, long logIndex) {
+        RoaringBitmap remaining = members.clone();
+        for (TrackedEvent other :
+                members.isEmpty() ? List.<TrackedEvent>of() : events.findEventsWithOpenPeriods(members)) {
+            for (PeriodCohort cohort : other.event().periods().current()) {
+                if (cohort.isRamp()
+                        && cohort.period().getCommandIndex() <= logIndex
+                        && !other.event().getEventId().equals(eventId)) {
+                    remaining.andNot(cohort.devices());
+                }
             }
         }
+        return remaining;
     }
-    return remaining;
-}
 
     boolean hasExpiredPeriods(long timeMillis) {
         return events.getEventsWithOpenPeriods().stream().anyMatch(tracked -> hasExpiredPeriods(tracked, timeMillis));
@@ -98,7 +105,8 @@ RoaringBitmap omitDevicesInOtherRamps(RoaringBitmap members, String eventId, lon
                         .or(state.devices());
             }
         }
-        for (TrackedEvent tracked : events.findEventsWithOpenPeriods(commanded)) { if (tracked.event().periods().current().stream()
+        for (TrackedEvent tracked : events.findEventsWithOpenPeriods(commanded)) {
+            if (tracked.event().periods().current().stream()
                     .anyMatch(cohort -> RoaringBitmap.intersects(cohort.devices(), commanded))) {
                 statesByEventId.putIfAbsent(tracked.event().getEventId(), Map.of());
             }

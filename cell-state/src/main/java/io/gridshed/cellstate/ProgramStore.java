@@ -1,7 +1,5 @@
 package io.gridshed.cellstate;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.function.ToLongFunction;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import io.gridshed.proto.cell.Program;
@@ -10,10 +8,12 @@ import io.gridshed.proto.cell.StoredProgram;
 import io.gridshed.registry.device.DeviceField;
 import io.gridshed.registry.device.DeviceTable;
 import io.gridshed.registry.format.Bitmaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -43,33 +43,38 @@ final class ProgramStore {
     }
 
     boolean hasRest() {
-return programs.values().stream().anyMatch(stored -> stored.getProgram().getMinRestMillis() > 0);
-}
+        return programs.values().stream().anyMatch(stored -> stored.getProgram().getMinRestMillis() > 0);
+    }
 
     /** Returns a new bitmap of those {@code members} whose program has a rest. */
-RoaringBitmap filterDevicesWithRest(RoaringBitmap members) {
-    return hasRest()
-            ? groupByProgram(members, program -> Long.signum(program.getMinRestMillis())).getOrDefault(1L, new RoaringBitmap())
-            : new RoaringBitmap();
-}
+    RoaringBitmap filterDevicesWithRest(RoaringBitmap members) {
+        return hasRest()
+                ? groupByProgram(members, program -> Long.signum(program.getMinRestMillis()))
+                        .getOrDefault(1L, new RoaringBitmap())
+                : new RoaringBitmap();
+    }
 
-private Map<Long, RoaringBitmap> groupByProgram(RoaringBitmap members, ToLongFunction<Program> computeKey) {
-    var keysByValue = new Int2LongOpenHashMap();
-    keysByValue.defaultReturnValue(computeKey.applyAsLong(Program.getDefaultInstance()));
-    indexProgramsByValue().forEach((value, program) -> keysByValue.put((int) value, computeKey.applyAsLong(program)));
-    return Bitmaps.groupBatches(members, batch -> {
-        int[] values = devices.getValues(DeviceField.PROGRAM, batch);
-        var keys = new long[values.length];
-        for (int i = 0; i < keys.length; i++) {
-            keys[i] = keysByValue.get(values[i]);
-        }
-        return keys;
-    });
-}
+    private Map<Long, RoaringBitmap> groupByProgram(RoaringBitmap members, ToLongFunction<Program> computeKey) {
+        var keysByValue = new Int2LongOpenHashMap();
+        keysByValue.defaultReturnValue(computeKey.applyAsLong(Program.getDefaultInstance()));
+        indexProgramsByValue().forEach((value, program) -> keysByValue.put(value, computeKey.applyAsLong(program)));
+        return Bitmaps.groupBatches(members, batch -> {
+            int[] values = devices.getValues(DeviceField.PROGRAM, batch);
+            var keys = new long[values.length];
+            for (int i = 0; i < keys.length; i++) {
+                keys[i] = keysByValue.get(values[i]);
+            }
+            return keys;
+        });
+    }
 
     /** Groups {@code members} by the end of a curtailment from {@code beginMillis} that lasts their program's whole limit. */
     Map<Long, RoaringBitmap> groupByLimitEnd(RoaringBitmap members, long beginMillis) {
-        return groupByProgram(members, program -> program.getMaxEventDurationMillis() == 0 ? RoundApplier.NO_LIMIT : beginMillis + program.getMaxEventDurationMillis());
+        return groupByProgram(
+                members,
+                program -> program.getMaxEventDurationMillis() == 0
+                        ? RoundApplier.NO_LIMIT
+                        : beginMillis + program.getMaxEventDurationMillis());
     }
 
     /** Returns the start of the season that the program's counts are of, or 0 if none has begun. */

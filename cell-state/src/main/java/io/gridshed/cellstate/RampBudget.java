@@ -34,20 +34,20 @@ public final class RampBudget {
     private static final double OWN_LIMIT_FRACTION = 0.8;
 
     private final List<EventRamp> events;
-private final EventSpec spec;
+    private final EventSpec spec;
 
-/** @param events those of the cell, with or without that of {@code spec} */
-RampBudget(List<CellEvent> events, EventSpec spec) {
-    this.events = events.stream().map(EventRamp::new).toList();
-    this.spec = spec;
-}
+    /** @param events those of the cell, with or without that of {@code spec} */
+    RampBudget(List<CellEvent> events, EventSpec spec) {
+        this.events = events.stream().map(EventRamp::new).toList();
+        this.spec = spec;
+    }
 
-public RampBudget(CellState state, EventSpec spec) {
-    events = state.getEventHistory().getUnsealedEvents().getRamps();
-    this.spec = spec;
-}
+    public RampBudget(CellState state, EventSpec spec) {
+        events = state.getEventHistory().getUnsealedEvents().getRamps();
+        this.spec = spec;
+    }
 
-/** Returns the shortest restore window for the final load of {@code forecast}. */
+    /** Returns the shortest restore window for the final load of {@code forecast}. */
     public long computeWindowMillis(ReturnForecast forecast) {
         Ramp ramp = Ramp.fromEnd(spec.toBuilder().clearReturnLimits().build(), forecast);
         long windowMillis =
@@ -77,7 +77,8 @@ public RampBudget(CellState state, EventSpec spec) {
     public void addRamp(ReturnForecast.Builder forecast) {
         ReturnForecast loads = forecast.build();
         Ramp ramp = events.stream()
-                .filter(own -> !isOther(own) && own.event.getCancelMillis() != 0).map(EventRamp::getRamp)
+                .filter(own -> !isOther(own) && own.event.getCancelMillis() != 0)
+                .map(EventRamp::getRamp)
                 .findAny()
                 .orElseGet(() -> Ramp.fromEnd(spec, loads));
         double leaseLimitWatts = getLeaseLimitWatts((double) loads.getPresentReturnWatts());
@@ -152,7 +153,9 @@ public RampBudget(CellState state, EventSpec spec) {
     /** Returns the decay that begins if the other running events are cancelled too. No schedule could postpone it then. */
     private double sumRunningDecayWatts() {
         return events.stream()
-                .filter(other -> isOther(other) && other.event.isRunning()).mapToDouble(other -> Ramp.fromPresent(EventRamp.getPresentForecast(other.event), 0).getPeakDecayWatts())
+                .filter(other -> isOther(other) && other.event.isRunning())
+                .mapToDouble(other -> Ramp.fromPresent(EventRamp.getPresentForecast(other.event), 0)
+                        .getPeakDecayWatts())
                 .sum();
     }
 
@@ -199,7 +202,9 @@ public RampBudget(CellState state, EventSpec spec) {
     /** Returns the event's part of the share if the leases of all events expire together. */
     private double getLeaseLimitWatts(double watts) {
         long otherWatts = 0;
-for (EventRamp other : events) { otherWatts += isOther(other) ? other.presentReturnWatts : 0; }
+        for (EventRamp other : events) {
+            otherWatts += isOther(other) ? other.presentReturnWatts : 0;
+        }
         return Math.min(getOwnLimitWatts(), getShareWatts() / (1 + otherWatts / Math.max(1, watts)));
     }
 
@@ -218,8 +223,10 @@ for (EventRamp other : events) { otherWatts += isOther(other) ? other.presentRet
 
     private double sumOtherPeakWatts(Ramp ramp) {
         double watts = 0;
-for (EventRamp other : events) { watts += isOther(other) && other.overlaps(ramp) ? other.getPeakWatts() : 0; }
-return watts;
+        for (EventRamp other : events) {
+            watts += isOther(other) && other.overlaps(ramp) ? other.getPeakWatts() : 0;
+        }
+        return watts;
     }
 
     private static double sumSpanWatts(List<Ramp> ramps, long fromMillis) {
@@ -233,15 +240,14 @@ return watts;
     /** Returns the ramps of the other events that have a minute in common with {@code ramp}. */
     private List<Ramp> listOtherRamps(Ramp ramp) {
         return events.stream()
-                .filter(other -> isOther(other) && other.overlaps(ramp)).map(EventRamp::getRamp)
+                .filter(other -> isOther(other) && other.overlaps(ramp))
+                .map(EventRamp::getRamp)
                 .toList();
     }
 
-    
-
     private boolean isOther(EventRamp other) {
-return other.eventId.hashCode() != spec.getEventId().hashCode() || !other.eventId.equals(spec.getEventId());
-}
+        return other.eventId.hashCode() != spec.getEventId().hashCode() || !other.eventId.equals(spec.getEventId());
+    }
 
     private double getShareWatts() {
         return spec.getRampShareWattsPerMinute() == 0

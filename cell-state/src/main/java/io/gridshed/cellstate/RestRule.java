@@ -1,8 +1,8 @@
 package io.gridshed.cellstate;
 
-import io.gridshed.registry.device.DeviceField;
 import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.Shadow;
+import io.gridshed.registry.device.DeviceField;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
@@ -28,14 +28,16 @@ final class RestRule {
 
     private final Int2LongMap earliestEndsMillis = new Int2LongOpenHashMap();
     private final RoaringBitmap devicesWithEnds = new RoaringBitmap();
-private final RoaringBitmap interruptedDevices = new RoaringBitmap();
+    private final RoaringBitmap interruptedDevices = new RoaringBitmap();
 
     RestRule(CellData data, EventSpec spec, long timeMillis, RoaringBitmap candidates) {
         this.data = data;
         this.spec = spec;
         this.timeMillis = timeMillis;
-        if (candidates.isEmpty() || !data.programs.hasRest()) { return; }
-for (TrackedEvent tracked : data.events.findEventsWithOpenPeriods(candidates)) {
+        if (candidates.isEmpty() || !data.programs.hasRest()) {
+            return;
+        }
+        for (TrackedEvent tracked : data.events.findEventsWithOpenPeriods(candidates)) {
             EventPeriods periods = tracked.event().periods();
             interruptedDevices.or(RoaringBitmap.and(
                     RoaringBitmap.or(periods.interruptedDevices(), periods.findDevicesWithStartBy()), candidates));
@@ -65,12 +67,12 @@ for (TrackedEvent tracked : data.events.findEventsWithOpenPeriods(candidates)) {
     }
 
     /** Returns a new bitmap with at least those {@code devices} that are resting under a rest of up to {@code restMillis}. */
-RoaringBitmap findRecentlyCurtailed(RoaringBitmap devices, long restMillis) {
-    RoaringBitmap recent = data.devices.filterByMinimum(
-            DeviceField.LAST_CURTAILMENT_END_SECONDS, devices, Math.floorDiv(timeMillis - restMillis, 1000));
-    recent.or(RoaringBitmap.and(devices, devicesWithEnds));
-    return recent;
-}
+    RoaringBitmap findRecentlyCurtailed(RoaringBitmap devices, long restMillis) {
+        RoaringBitmap recent = data.devices.filterByMinimum(
+                DeviceField.LAST_CURTAILMENT_END_SECONDS, devices, Math.floorDiv(timeMillis - restMillis, 1000));
+        recent.or(RoaringBitmap.and(devices, devicesWithEnds));
+        return recent;
+    }
 
     /** Returns whether a device that another event holds has had its rest after that event too. */
     boolean hasRested(int deviceIndex, long restMillis) {
@@ -99,7 +101,7 @@ RoaringBitmap findRecentlyCurtailed(RoaringBitmap devices, long restMillis) {
 
     private void addEnds(PeriodCohort cohort, RoaringBitmap members) {
         devicesWithEnds.or(members);
-members.forEach((int deviceIndex) -> {
+        members.forEach((int deviceIndex) -> {
             long endMillis = cohort.getEndMillis(deviceIndex);
             latestEndsMillis.mergeLong(deviceIndex, endMillis, Math::max);
             earliestEndsMillis.mergeLong(deviceIndex, endMillis, Math::min);

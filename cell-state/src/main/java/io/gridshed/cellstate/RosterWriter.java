@@ -1,16 +1,16 @@
 package io.gridshed.cellstate;
 
-import java.util.WeakHashMap;
-import java.util.Collections;
-import java.util.Set;
 import io.gridshed.cellstate.selection.CandidateTable;
 import io.gridshed.cellstate.selection.EventDesigns;
 import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.RosterEntry;
 import io.gridshed.proto.cell.RoundEntry;
 import io.gridshed.registry.format.Bitmaps;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -41,7 +41,7 @@ final class RosterWriter {
     private final Map<String, Summary> summariesByEventId = new HashMap<>();
 
     private final Set<EventChunk> startedChunks = Collections.newSetFromMap(new WeakHashMap<>());
-private final RoaringBitmap changedDevices = new RoaringBitmap();
+    private final RoaringBitmap changedDevices = new RoaringBitmap();
 
     RosterWriter(CellData data) {
         this.data = data;
@@ -53,10 +53,10 @@ private final RoaringBitmap changedDevices = new RoaringBitmap();
             return;
         }
         for (EventChunk chunk : data.events.getHistory().getUnsealedChunks()) {
-    if (!startedChunks.contains(chunk) && recordStarts(chunk, context)) {
-        startedChunks.add(chunk);
-    }
-}
+            if (!startedChunks.contains(chunk) && recordStarts(chunk, context)) {
+                startedChunks.add(chunk);
+            }
+        }
         if (summariesByEventId.size() > data.events.getUnfinishedEvents().size()) {
             summariesByEventId
                     .keySet()
@@ -67,18 +67,19 @@ private final RoaringBitmap changedDevices = new RoaringBitmap();
     }
 
     /** Returns whether each running event's start has been recorded, after which only a change of the event can call for another entry. */
-private boolean recordStarts(EventChunk chunk, EntryContext context) {
-    boolean areAllRecorded = true;
-    for (CellEvent event : chunk.getEvents()) {
-        if (event.isRunning() && event.getRoundNumber() > 0) {
-            if (isStartUnrecorded(event, context)) {
-                recordEligibleDevices(event, new RoaringBitmap(), context);
+    private boolean recordStarts(EventChunk chunk, EntryContext context) {
+        boolean areAllRecorded = true;
+        for (CellEvent event : chunk.getEvents()) {
+            if (event.isRunning() && event.getRoundNumber() > 0) {
+                if (isStartUnrecorded(event, context)) {
+                    recordEligibleDevices(event, new RoaringBitmap(), context);
+                }
+                areAllRecorded &=
+                        event.getSpec().getStartMillis() <= context.timeMillis() && !isStartUnrecorded(event, context);
             }
-            areAllRecorded &= event.getSpec().getStartMillis() <= context.timeMillis() && !isStartUnrecorded(event, context);
         }
+        return areAllRecorded;
     }
-    return areAllRecorded;
-}
 
     /** Call it with the event that {@code round} has produced. */
     void recordRound(CellEvent event, RoundEntry round, EntryContext context) {

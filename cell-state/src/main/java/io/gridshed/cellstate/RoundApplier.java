@@ -1,8 +1,5 @@
 package io.gridshed.cellstate;
 
-import java.util.function.BiConsumer;
-import java.util.Comparator;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import io.gridshed.cellstate.selection.CandidateTable;
 import io.gridshed.cellstate.selection.EventDesigns;
@@ -18,13 +15,15 @@ import io.gridshed.proto.dispatch.EventDesign;
 import io.gridshed.registry.format.Bitmaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.IntToLongFunction;
+import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies a round. Whatever its planner believed, the checks here use the state at the round's own log index. */
@@ -197,59 +196,77 @@ final class RoundApplier {
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
         SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.limitCohorts();
         // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
-        if (!eligibility.hasDurationLimits() && earlierCohorts.isEmpty() && data.events.getHistory().getUnsealedChunks().stream().noneMatch(chunk -> chunk.hasLimitCohorts)) {
+        if (!eligibility.hasDurationLimits()
+                && earlierCohorts.isEmpty()
+                && data.events.getHistory().getUnsealedChunks().stream().noneMatch(chunk -> chunk.hasLimitCohorts)) {
             return Map.of(NO_LIMIT, added);
         }
         Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();
-RoaringBitmap remaining = added.clone();
-// A device that returns to the event keeps the limit of its first curtailment.
-earlierCohorts.forEach((limitEndMillis, devices) -> {
-    if (RoaringBitmap.intersects(remaining, devices)) {
-        addToCohorts(cohorts, RoaringBitmap.and(remaining, devices), limitEndMillis);
-        remaining.andNot(devices);
+        RoaringBitmap remaining = added.clone();
+        // A device that returns to the event keeps the limit of its first curtailment.
+        earlierCohorts.forEach((limitEndMillis, devices) -> {
+            if (RoaringBitmap.intersects(remaining, devices)) {
+                addToCohorts(cohorts, RoaringBitmap.and(remaining, devices), limitEndMillis);
+                remaining.andNot(devices);
+            }
+        });
+        addToCohorts(cohorts, remaining, NO_LIMIT);
+        return cohorts;
     }
-});
-addToCohorts(cohorts, remaining, NO_LIMIT);
-return cohorts;
-}
 
-private void addToCohorts(Long2ObjectMap<RoaringBitmap> cohorts, RoaringBitmap devices, long maxLimitEndMillis) {
-    Map<Long, RoaringBitmap> groups = new HashMap<>();
-    BiConsumer<Long, RoaringBitmap> addGroup = (limitEndMillis, members) -> groups.merge(Math.min(maxLimitEndMillis, limitEndMillis), members, (first, second) -> RoaringBitmap.or(first, second));
-    // A displaced device is curtailed without a break, so its earlier limit still binds.
-    RoaringBitmap displaced = findHeldDevices(devices);
-    long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
-    data.programs.groupByLimitEnd(RoaringBitmap.andNot(devices, displaced), beginMillis).forEach(addGroup);
-    data.programs.groupByLimitEnd(displaced, beginMillis).forEach((ownEndMillis, members) -> Bitmaps.groupBitmap(
-            members, deviceIndex -> Math.min(ownEndMillis, Eligibility.getLimitEndMillis(data.shadows.getShadow(deviceIndex)))).forEach(addGroup));
-    // The order of insertion decides the order of the stored periods.
-    groups.entrySet().stream()
-            .sorted(Comparator.comparingInt(group -> group.getValue().first()))
-            .forEach(group -> cohorts.computeIfAbsent(group.getKey().longValue(), (long _) -> new RoaringBitmap()).or(group.getValue()));
-}
+    private void addToCohorts(Long2ObjectMap<RoaringBitmap> cohorts, RoaringBitmap devices, long maxLimitEndMillis) {
+        Map<Long, RoaringBitmap> groups = new HashMap<>();
+        BiConsumer<Long, RoaringBitmap> addGroup = (limitEndMillis, members) -> groups.merge(
+                Math.min(maxLimitEndMillis, limitEndMillis),
+                members,
+                (first, second) -> RoaringBitmap.or(first, second));
+        // A displaced device is curtailed without a break, so its earlier limit still binds.
+        RoaringBitmap displaced = findHeldDevices(devices);
+        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+        data.programs
+                .groupByLimitEnd(RoaringBitmap.andNot(devices, displaced), beginMillis)
+                .forEach(addGroup);
+        data.programs
+                .groupByLimitEnd(displaced, beginMillis)
+                .forEach((ownEndMillis, members) -> Bitmaps.groupBitmap(
+                                members,
+                                deviceIndex -> Math.min(
+                                        ownEndMillis,
+                                        Eligibility.getLimitEndMillis(data.shadows.getShadow(deviceIndex))))
+                        .forEach(addGroup));
+        // The order of insertion decides the order of the stored periods.
+        groups.entrySet().stream()
+                .sorted(Comparator.comparingInt(group -> group.getValue().first()))
+                .forEach(group -> cohorts.computeIfAbsent(group.getKey().longValue(), (long _) -> new RoaringBitmap())
+                        .or(group.getValue()));
+    }
 
-/** Returns a new bitmap of the {@code devices} that another event still curtails. */
-private RoaringBitmap findHeldDevices(RoaringBitmap devices) {
-    return Bitmaps.filterBitmap(
-            data.shadows.filterAssignedDevices(devices),
-            deviceIndex -> Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis());
-}
+    /** Returns a new bitmap of the {@code devices} that another event still curtails. */
+    private RoaringBitmap findHeldDevices(RoaringBitmap devices) {
+        return Bitmaps.filterBitmap(
+                data.shadows.filterAssignedDevices(devices),
+                deviceIndex -> Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis());
+    }
 
-private Map<Long, RoaringBitmap> groupByStartBy(EventSpec spec, RoaringBitmap added) {
+    private Map<Long, RoaringBitmap> groupByStartBy(EventSpec spec, RoaringBitmap added) {
         RoaringBitmap withRest = data.programs.filterDevicesWithRest(added);
         RoaringBitmap held = findHeldDevices(withRest);
-var rests = new RestRule(data, spec, context.timeMillis(), held);
-long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
-Map<Long, RoaringBitmap> cohorts = Bitmaps.groupBitmap(held, deviceIndex -> rests.computeStartByMillis(deviceIndex, beginMillis));
-RoaringBitmap unbounded = cohorts.computeIfAbsent(0L, _ -> new RoaringBitmap());
-unbounded.or(RoaringBitmap.andNot(withRest, held));
-unbounded.or(RoaringBitmap.andNot(added, withRest));
-return cohorts;
+        var rests = new RestRule(data, spec, context.timeMillis(), held);
+        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+        Map<Long, RoaringBitmap> cohorts =
+                Bitmaps.groupBitmap(held, deviceIndex -> rests.computeStartByMillis(deviceIndex, beginMillis));
+        RoaringBitmap unbounded = cohorts.computeIfAbsent(0L, _ -> new RoaringBitmap());
+        unbounded.or(RoaringBitmap.andNot(withRest, held));
+        unbounded.or(RoaringBitmap.andNot(added, withRest));
+        return cohorts;
     }
 
     private void displaceDevices(RoaringBitmap added) {
         Set<String> holderIds = new LinkedHashSet<>();
-        data.shadows.filterAssignedDevices(added).forEach((int deviceIndex) -> holderIds.add(data.shadows.getShadow(deviceIndex).getEventId()));
+        data.shadows
+                .filterAssignedDevices(added)
+                .forEach((int deviceIndex) ->
+                        holderIds.add(data.shadows.getShadow(deviceIndex).getEventId()));
         for (String holderId : holderIds) {
             TrackedEvent holder = data.events.findEvent(holderId).orElseThrow();
             RoaringBitmap displaced = RoaringBitmap.and(added, holder.event().assignedDevices());

@@ -26,11 +26,11 @@ final class ScopeFilter {
     }
 
     /** Returns a new bitmap of the {@code candidates} that are not in {@code scope}. */
-static RoaringBitmap findDevicesOutside(EventScope scope, DeviceTable devices, RoaringBitmap candidates) {
-    return scope.equals(EventScope.getDefaultInstance())
-            ? new RoaringBitmap()
-            : Bitmaps.filterBitmap(candidates, createFilter(scope, devices).negate());
-}
+    static RoaringBitmap findDevicesOutside(EventScope scope, DeviceTable devices, RoaringBitmap candidates) {
+        return scope.equals(EventScope.getDefaultInstance())
+                ? new RoaringBitmap()
+                : Bitmaps.filterBitmap(candidates, createFilter(scope, devices).negate());
+    }
 
     /** Returns the devices in {@code scope} that are not {@code excluded}. It visits only those of its labels. */
     static RoaringBitmap findDevices(EventScope scope, DeviceTable devices, RoaringBitmap excluded) {

@@ -54,8 +54,6 @@ record SeasonCounter(DeviceTable devices, EventStore events, ImportedPeriods imp
         }
     }
 
-    
-
     private RoaringBitmap findCountedDevices(List<PeriodCohort> occurrence, RoaringBitmap members, long startMillis) {
         RoaringBitmap counted = RoaringBitmap.or(occurrence.stream()
                 .filter(cohort -> RoaringBitmap.intersects(cohort.devices(), members))

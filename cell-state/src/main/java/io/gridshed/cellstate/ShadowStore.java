@@ -46,16 +46,16 @@ final class ShadowStore {
     }
 
     /** Returns a new bitmap of the {@code devices} that an event holds. */
-RoaringBitmap filterAssignedDevices(RoaringBitmap devices) {
-    return Bitmaps.filterBatches(devices, batch -> {
-        int assignedCount = 0;
-        for (int deviceIndex : batch) {
-            batch[assignedCount] = deviceIndex;
-            assignedCount += Eligibility.isAssigned(getShadow(deviceIndex)) ? 1 : 0;
-        }
-        return assignedCount;
-    });
-}
+    RoaringBitmap filterAssignedDevices(RoaringBitmap devices) {
+        return Bitmaps.filterBatches(devices, batch -> {
+            int assignedCount = 0;
+            for (int deviceIndex : batch) {
+                batch[assignedCount] = deviceIndex;
+                assignedCount += Eligibility.isAssigned(getShadow(deviceIndex)) ? 1 : 0;
+            }
+            return assignedCount;
+        });
+    }
 
     /** Sets a device's shadow without reporting it. Other classes call it only for a device's first state, which is a release. */
     void setShadow(int deviceIndex, Shadow shadow) {

@@ -19,8 +19,10 @@ final class UnsealedEvents {
     private final List<EventChunk> chunks;
     private final Map<String, Integer> positionsByEventId;
     private final Supplier<ImmutableList<CellEvent>> events = concatenateChunks(EventChunk::getEvents);
-    private final Supplier<ImmutableList<TrackedEvent>> unfinishedEvents = concatenateChunks(chunk -> chunk.unfinishedEvents);
-    private final Supplier<ImmutableList<TrackedEvent>> eventsWithOpenPeriods = concatenateChunks(chunk -> chunk.eventsWithOpenPeriods);
+    private final Supplier<ImmutableList<TrackedEvent>> unfinishedEvents =
+            concatenateChunks(chunk -> chunk.unfinishedEvents);
+    private final Supplier<ImmutableList<TrackedEvent>> eventsWithOpenPeriods =
+            concatenateChunks(chunk -> chunk.eventsWithOpenPeriods);
     private final Supplier<ImmutableList<EventRamp>> ramps = concatenateChunks(chunk -> chunk.ramps);
 
     private UnsealedEvents(List<EventChunk> chunks, Map<String, Integer> positionsByEventId) {
@@ -30,16 +32,21 @@ final class UnsealedEvents {
 
     static UnsealedEvents fromList(List<NumberedEvent> events) {
         Map<String, Integer> positionsByEventId = new HashMap<>();
-        events.forEach(event -> positionsByEventId.put(event.tracked().event().getEventId(), positionsByEventId.size()));
+        events.forEach(
+                event -> positionsByEventId.put(event.tracked().event().getEventId(), positionsByEventId.size()));
         return new UnsealedEvents(
-                Lists.partition(events, EventChunk.MAX_EVENT_COUNT).stream().map(EventChunk::new).toList(), positionsByEventId);
+                Lists.partition(events, EventChunk.MAX_EVENT_COUNT).stream()
+                        .map(EventChunk::new)
+                        .toList(),
+                positionsByEventId);
     }
 
     int getEventCount() {
         return positionsByEventId.size();
     }
 
-    @Nullable NumberedEvent findEvent(String eventId) {
+    @Nullable
+    NumberedEvent findEvent(String eventId) {
         Integer position = positionsByEventId.get(eventId);
         return position == null
                 ? null

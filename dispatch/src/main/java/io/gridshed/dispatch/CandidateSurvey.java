@@ -1,19 +1,19 @@
 package io.gridshed.dispatch;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import io.gridshed.cellstate.selection.KeyedOrder;
-import io.gridshed.registry.device.DeviceField;
 import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.selection.Holdout;
+import io.gridshed.cellstate.selection.KeyedOrder;
 import io.gridshed.cellstate.selection.LevelRange;
 import io.gridshed.cellstate.selection.Strata;
 import io.gridshed.cellstate.selection.SurveyCells;
 import io.gridshed.proto.dispatch.EventDesign;
 import io.gridshed.proto.dispatch.StratumDesign;
+import io.gridshed.registry.device.DeviceField;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.device.RandomizationUnits;
 import io.gridshed.registry.format.Bitmaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
@@ -82,7 +82,7 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
     private static final class Histogram {
         private static final int BATCH_SIZE = 1024;
 
-private final CandidateScan scan;
+        private final CandidateScan scan;
         private final int[] deviceCounts = new int[SurveyCells.CELL_COUNT];
         private final int[] unusedCounts = new int[deviceCounts.length];
         private final long[] totalRatedWatts = new long[deviceCounts.length];
@@ -91,7 +91,7 @@ private final CandidateScan scan;
         private final byte[] stratumCodes = new byte[deviceCounts.length];
         private final EventDesign.Builder design = EventDesign.newBuilder();
         private final IntList occupiedCells = new IntArrayList();
-private final PowerRatios ratios;
+        private final PowerRatios ratios;
         private final int[] deviceIndexes;
         /** Parallel to {@link #deviceIndexes}. */
         private final char[] deviceCells;
@@ -103,38 +103,42 @@ private final PowerRatios ratios;
             deviceIndexes = scan.candidates().toArray();
             deviceCells = new char[deviceIndexes.length];
             IntUnaryOperator getUseCount = scan.useCounts().createLookup();
-var ownCells = new char[deviceIndexes.length];
-var ratedWatts = new int[deviceIndexes.length];
-streamTasks(Math.ceilDiv(deviceIndexes.length, BATCH_SIZE)).forEach(batchIndex -> {
-    int start = batchIndex * BATCH_SIZE;
-    int[] batch = Arrays.copyOfRange(deviceIndexes, start, Math.min(deviceIndexes.length, start + BATCH_SIZE));
-    int[] batchOwnCells = SurveyCells.findOwnCells(registry, batch, getUseCount);
-    int[] batchCells = SurveyCells.findCells(registry, batch, batchOwnCells, getUseCount);
-    System.arraycopy(registry.getValues(DeviceField.RATED_WATTS, batch), 0, ratedWatts, start, batch.length);
-    for (int i = 0; i < batch.length; i++) {
-        ownCells[start + i] = (char) batchOwnCells[i];
-        deviceCells[start + i] = (char) batchCells[i];
-    }
-});
-for (int i = 0; i < deviceIndexes.length; i++) {
-    addDevice(ownCells[i], deviceCells[i], ratedWatts[i], getUseCount.applyAsInt(deviceIndexes[i]));
-}
+            var ownCells = new char[deviceIndexes.length];
+            var ratedWatts = new int[deviceIndexes.length];
+            streamTasks(Math.ceilDiv(deviceIndexes.length, BATCH_SIZE)).forEach(batchIndex -> {
+                int start = batchIndex * BATCH_SIZE;
+                int[] batch =
+                        Arrays.copyOfRange(deviceIndexes, start, Math.min(deviceIndexes.length, start + BATCH_SIZE));
+                int[] batchOwnCells = SurveyCells.findOwnCells(registry, batch, getUseCount);
+                int[] batchCells = SurveyCells.findCells(registry, batch, batchOwnCells, getUseCount);
+                System.arraycopy(
+                        registry.getValues(DeviceField.RATED_WATTS, batch), 0, ratedWatts, start, batch.length);
+                for (int i = 0; i < batch.length; i++) {
+                    ownCells[start + i] = (char) batchOwnCells[i];
+                    deviceCells[start + i] = (char) batchCells[i];
+                }
+            });
+            for (int i = 0; i < deviceIndexes.length; i++) {
+                addDevice(ownCells[i], deviceCells[i], ratedWatts[i], getUseCount.applyAsInt(deviceIndexes[i]));
+            }
         }
 
-    private IntStream streamTasks(int taskCount) {
-    IntStream tasks = IntStream.range(0, taskCount);
-    return deviceIndexes.length > KeyedOrder.MAX_SEQUENTIAL_COUNT ? tasks.parallel() : tasks;
-}
+        private IntStream streamTasks(int taskCount) {
+            IntStream tasks = IntStream.range(0, taskCount);
+            return deviceIndexes.length > KeyedOrder.MAX_SEQUENTIAL_COUNT ? tasks.parallel() : tasks;
+        }
 
-private void addDevice(int ownCell, int cell, int ratedWatts, int useCount) {
-    if (Double.isNaN(ratiosByOwnCell[ownCell])) {
-        ratiosByOwnCell[ownCell] = ratios.getRatio(ownCell);
-    }
-    totalControllableWatts[cell] += ratiosByOwnCell[ownCell] * ratedWatts;
-    if (deviceCounts[cell]++ == 0) { occupiedCells.add(cell); }
-    unusedCounts[cell] += useCount == 0 ? 1 : 0;
-    totalRatedWatts[cell] += ratedWatts;
-}
+        private void addDevice(int ownCell, int cell, int ratedWatts, int useCount) {
+            if (Double.isNaN(ratiosByOwnCell[ownCell])) {
+                ratiosByOwnCell[ownCell] = ratios.getRatio(ownCell);
+            }
+            totalControllableWatts[cell] += ratiosByOwnCell[ownCell] * ratedWatts;
+            if (deviceCounts[cell]++ == 0) {
+                occupiedCells.add(cell);
+            }
+            unusedCounts[cell] += useCount == 0 ? 1 : 0;
+            totalRatedWatts[cell] += ratedWatts;
+        }
 
         /** @param earlierBlocks if there are any, the devices of shared homes join them */
         EventDesign createDesign(ClassSize minimum, List<LevelRange> earlierBlocks) {
@@ -156,12 +160,19 @@ private void addDevice(int ownCell, int cell, int ratedWatts, int useCount) {
                     divideClass(classCells);
                 }
             }
-            return design.addAllStratumBitPlanes(streamTasks(Integer.SIZE - Integer.numberOfLeadingZeros(design.getStrataCount()))
-.mapToObj(bit -> Bitmaps.encodeBitmap(createBitPlane(bit))).toList()).build();
+            return design.addAllStratumBitPlanes(
+                            streamTasks(Integer.SIZE - Integer.numberOfLeadingZeros(design.getStrataCount()))
+                                    .mapToObj(bit -> Bitmaps.encodeBitmap(createBitPlane(bit)))
+                                    .toList())
+                    .build();
         }
 
         private int[] listCells(int firstCell, int endCell) {
-            return occupiedCells.intStream().filter(cell -> cell >= firstCell && cell < endCell).sorted().toArray();
+            return occupiedCells
+                    .intStream()
+                    .filter(cell -> cell >= firstCell && cell < endCell)
+                    .sorted()
+                    .toArray();
         }
 
         private boolean hasSize(int[] cells, ClassSize minimum) {

@@ -1,9 +1,9 @@
 package io.gridshed.dispatch;
 
-import org.roaringbitmap.BitSetUtil;
-import java.util.function.IntUnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A count per device, stored as bit planes. Adding or removing a set costs time linear in that set. Not thread-safe. */
@@ -49,16 +49,16 @@ final class DeviceCounts {
     }
 
     /** Returns a function from a device index to its present count, for a pass over many devices. */
-IntUnaryOperator createLookup() {
-    long[][] words = planes.stream().map(BitSetUtil::toLongArray).toArray(long[][]::new);
-    return deviceIndex -> {
-        int count = 0;
-        for (int bit = 0; bit < words.length; bit++) {
-            if (deviceIndex >>> 6 < words[bit].length) {
-                count |= (int) (words[bit][deviceIndex >>> 6] >>> deviceIndex & 1) << bit;
+    IntUnaryOperator createLookup() {
+        long[][] words = planes.stream().map(BitSetUtil::toLongArray).toArray(long[][]::new);
+        return deviceIndex -> {
+            int count = 0;
+            for (int bit = 0; bit < words.length; bit++) {
+                if (deviceIndex >>> 6 < words[bit].length) {
+                    count |= (int) (words[bit][deviceIndex >>> 6] >>> deviceIndex & 1) << bit;
+                }
             }
-        }
-        return count;
-    };
-}
+            return count;
+        };
+    }
 }

@@ -1,7 +1,5 @@
 package io.gridshed.dispatch;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.cellstate.selection.Holdout;
@@ -9,9 +7,10 @@ import io.gridshed.cellstate.selection.KeyedOrder;
 import io.gridshed.cellstate.selection.Strata;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.registry.device.RandomizationUnits;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -34,9 +33,13 @@ final class HoldoutDraw {
     private static final int MINIMUM_UNIT_COUNT = 10;
 
     /** @param unusedUnits one device of each unit or home that can be held out. The counts are of these. */
-private record BlockDraw(RoaringBitmap unusedUnits, int minimumCount, int emergencyCount, UnaryOperator<RoaringBitmap> expandToUnits) {}
+    private record BlockDraw(
+            RoaringBitmap unusedUnits,
+            int minimumCount,
+            int emergencyCount,
+            UnaryOperator<RoaringBitmap> expandToUnits) {}
 
-private HoldoutDraw() {}
+    private HoldoutDraw() {}
 
     /** Draws the holdout of each block from its members that are not {@code used}. */
     static Holdout drawHoldout(Strata strata, RandomizationUnits units, RoaringBitmap used, long key) {
@@ -45,50 +48,57 @@ private HoldoutDraw() {}
             typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
         }
         IntStream blocks = IntStream.range(0, strata.getBlockCount());
-List<BlockDraw> draws = (strata.getCandidates().cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks)
-        .mapToObj(block -> planBlock(strata, block, units, used, typeCounts))
-        .toList();
-var order = new KeyedOrder(key, strata.getRankKeys(units));
-RoaringBitmap minimum = order.takeFirstOfEach(
-        block -> draws.get(block).unusedUnits(),
-        draws.stream().mapToInt(BlockDraw::minimumCount).toArray(),
-        /* includesTies= */ false);
-RoaringBitmap emergency = order.takeFirstOfEach(
-        block -> RoaringBitmap.and(minimum, draws.get(block).unusedUnits()),
-        draws.stream().mapToInt(BlockDraw::emergencyCount).toArray(),
-        /* includesTies= */ false);
-return new Holdout(expandDrawn(draws, minimum), expandDrawn(draws, emergency));
-}
+        List<BlockDraw> draws = (strata.getCandidates().cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT)
+                        ? blocks.parallel()
+                        : blocks)
+                .mapToObj(block -> planBlock(strata, block, units, used, typeCounts))
+                .toList();
+        var order = new KeyedOrder(key, strata.getRankKeys(units));
+        RoaringBitmap minimum = order.takeFirstOfEach(
+                block -> draws.get(block).unusedUnits(),
+                draws.stream().mapToInt(BlockDraw::minimumCount).toArray(),
+                /* includesTies= */ false);
+        RoaringBitmap emergency = order.takeFirstOfEach(
+                block -> RoaringBitmap.and(minimum, draws.get(block).unusedUnits()),
+                draws.stream().mapToInt(BlockDraw::emergencyCount).toArray(),
+                /* includesTies= */ false);
+        return new Holdout(expandDrawn(draws, minimum), expandDrawn(draws, emergency));
+    }
 
-private static RoaringBitmap expandDrawn(List<BlockDraw> draws, RoaringBitmap drawn) {
-    return RoaringBitmap.or(draws.stream()
-            .map(draw -> draw.expandToUnits().apply(RoaringBitmap.and(drawn, draw.unusedUnits())))
-            .iterator());
-}
+    private static RoaringBitmap expandDrawn(List<BlockDraw> draws, RoaringBitmap drawn) {
+        return RoaringBitmap.or(draws.stream()
+                .map(draw -> draw.expandToUnits().apply(RoaringBitmap.and(drawn, draw.unusedUnits())))
+                .iterator());
+    }
 
-private static BlockDraw planBlock(Strata strata, int block, RandomizationUnits units, RoaringBitmap used, Multiset<DeviceType> typeCounts) {
-    RoaringBitmap members = strata.getBlockMembers(block);
-    int memberCount = members.getCardinality();
-    boolean isOfHomes = strata.streamBlockStrata(block).anyMatch(strata::isOfSharedHomes);
-    UnaryOperator<RoaringBitmap> keepRepresentatives =
-            isOfHomes ? units.getHomes()::keepFirstMembers : units::keepRepresentatives;
-    RoaringBitmap unused = RoaringBitmap.andNot(members, used);
-    RoaringBitmap representatives = keepRepresentatives.apply(members);
-    int unitCount = representatives.getCardinality();
-    IntUnaryOperator countUnits =
-            deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
-    int emergencyCount = countUnits.applyAsInt(strata.streamBlockStrata(block)
-            .map(i -> getEmergencyCount(
-                    strata.getMembers(i).getCardinality(), typeCounts.count(strata.getDeviceType(i))))
-            .sum());
-    return new BlockDraw(
-            unused.getCardinality() == memberCount ? representatives : keepRepresentatives.apply(unused),
-            Math.min(unitCount / 2, Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))),
-            Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount),
-            isOfHomes ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices)) : units::expandToUnits);
-}
+    private static BlockDraw planBlock(
+            Strata strata, int block, RandomizationUnits units, RoaringBitmap used, Multiset<DeviceType> typeCounts) {
+        RoaringBitmap members = strata.getBlockMembers(block);
+        int memberCount = members.getCardinality();
+        boolean isOfHomes = strata.streamBlockStrata(block).anyMatch(strata::isOfSharedHomes);
+        UnaryOperator<RoaringBitmap> keepRepresentatives =
+                isOfHomes ? units.getHomes()::keepFirstMembers : units::keepRepresentatives;
+        RoaringBitmap unused = RoaringBitmap.andNot(members, used);
+        RoaringBitmap representatives = keepRepresentatives.apply(members);
+        int unitCount = representatives.getCardinality();
+        IntUnaryOperator countUnits =
+                deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
+        int emergencyCount = countUnits.applyAsInt(strata.streamBlockStrata(block)
+                .map(i -> getEmergencyCount(
+                        strata.getMembers(i).getCardinality(), typeCounts.count(strata.getDeviceType(i))))
+                .sum());
+        return new BlockDraw(
+                unused.getCardinality() == memberCount ? representatives : keepRepresentatives.apply(unused),
+                Math.min(
+                        unitCount / 2,
+                        Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))),
+                Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount),
+                isOfHomes
+                        ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices))
+                        : units::expandToUnits);
+    }
 
-/** Returns the size of a stratum's minimum holdout. A stratum too small for 150 keeps half. */
+    /** Returns the size of a stratum's minimum holdout. A stratum too small for 150 keeps half. */
     static int getMinimumCount(int memberCount) {
         return Math.max((int) Math.round(MINIMUM_FRACTION * memberCount), Math.min(MINIMUM_COUNT, memberCount / 2));
     }

@@ -1,15 +1,11 @@
 package io.gridshed.dispatch;
 
-import io.gridshed.cellstate.EventChunk;
-import com.google.common.collect.Sets;
-import java.util.function.BiConsumer;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.gridshed.cellstate.CellEvent;
 import io.gridshed.cellstate.CellState;
+import io.gridshed.cellstate.EventChunk;
 import io.gridshed.cellstate.EventHistory;
 import io.gridshed.cellstate.SealedEvents;
 import io.gridshed.cellstate.selection.Holdout;
@@ -17,12 +13,15 @@ import io.gridshed.cellstate.selection.Strata;
 import io.gridshed.proto.cell.EventPhase;
 import io.gridshed.proto.cell.SealedEventKey;
 import io.gridshed.proto.dispatch.EventDesign;
-import io.gridshed.proto.dispatch.HoldoutDesign;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -73,12 +72,12 @@ final class OverlapIndex {
     private final DeviceCounts minimumHoldoutCounts = new DeviceCounts();
     private final DeviceCounts emergencyHoldoutCounts = new DeviceCounts();
     /** Of the unfinished events. */
-private final NavigableMap<Long, Long> holdoutKeysByNumber = new TreeMap<>();
+    private final NavigableMap<Long, Long> holdoutKeysByNumber = new TreeMap<>();
 
-private @Nullable EventHistory indexedHistory;
-private Set<EventChunk> indexedChunks = Set.of();
-private long unsealedUnstartedCount;
-private long finishedOrderKeySum;
+    private @Nullable EventHistory indexedHistory;
+    private Set<EventChunk> indexedChunks = Set.of();
+    private long unsealedUnstartedCount;
+    private long finishedOrderKeySum;
     private long holdoutKey;
     private long unstartedCount;
 
@@ -168,73 +167,77 @@ private long finishedOrderKeySum;
     }
 
     @SuppressWarnings("ReferenceEquality") // A history is immutable.
-private void indexEvents() {
-    long epoch = state.getEpoch();
-    EventHistory history = state.getEventHistory();
-    if (history != indexedHistory) {
-        List<EventChunk> chunks = history.getUnsealedChunks();
-        Set<EventChunk> present = new HashSet<>(chunks);
-        Set<String> endedEventIds = new HashSet<>();
-        Sets.difference(indexedChunks, present).forEach(chunk -> removeChunk(chunk, endedEventIds));
-        chunks.stream().filter(chunk -> !indexedChunks.contains(chunk)).forEach(chunk -> addChunk(chunk, endedEventIds));
-        for (String eventId : endedEventIds) {
-            Contribution ended = requireNonNull(contributionsByEventId.remove(eventId));
-            replaceContribution(ended, createEmptyContribution(ended.event()));
+    private void indexEvents() {
+        long epoch = state.getEpoch();
+        EventHistory history = state.getEventHistory();
+        if (history != indexedHistory) {
+            List<EventChunk> chunks = history.getUnsealedChunks();
+            Set<EventChunk> present = new HashSet<>(chunks);
+            Set<String> endedEventIds = new HashSet<>();
+            Sets.difference(indexedChunks, present).forEach(chunk -> removeChunk(chunk, endedEventIds));
+            chunks.stream()
+                    .filter(chunk -> !indexedChunks.contains(chunk))
+                    .forEach(chunk -> addChunk(chunk, endedEventIds));
+            for (String eventId : endedEventIds) {
+                Contribution ended = requireNonNull(contributionsByEventId.remove(eventId));
+                replaceContribution(ended, createEmptyContribution(ended.event()));
+            }
+            indexedChunks = present;
+            indexedHistory = history;
         }
-        indexedChunks = present;
-        indexedHistory = history;
+        unstartedCount = history.getSealedTotals().getUnstartedCount() + unsealedUnstartedCount;
+        holdoutKey = holdoutKeysByNumber.isEmpty()
+                ? HashCommon.murmurHash3(epoch + history.getSealedTotals().getOrderKeySum() + finishedOrderKeySum)
+                : holdoutKeysByNumber.lastEntry().getValue();
     }
-    unstartedCount = history.getSealedTotals().getUnstartedCount() + unsealedUnstartedCount;
-    holdoutKey = holdoutKeysByNumber.isEmpty()
-            ? HashCommon.murmurHash3(epoch + history.getSealedTotals().getOrderKeySum() + finishedOrderKeySum)
-            : holdoutKeysByNumber.lastEntry().getValue();
-}
 
-private void removeChunk(EventChunk chunk, Set<String> endedEventIds) {
-    forEachSelectingEvent(chunk, (number, event) -> {
-        unsealedUnstartedCount -= countUnstarted(event);
-        if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
-            finishedOrderKeySum -= event.design().getOrderKey();
-            finishedEventsByNumber.remove(number);
-        } else {
-            endedEventIds.add(event.getEventId());
-            holdoutKeysByNumber.remove(number);
-        }
-    });
-}
+    private void removeChunk(EventChunk chunk, Set<String> endedEventIds) {
+        forEachSelectingEvent(chunk, (number, event) -> {
+            unsealedUnstartedCount -= countUnstarted(event);
+            if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
+                finishedOrderKeySum -= event.design().getOrderKey();
+                finishedEventsByNumber.remove(number);
+            } else {
+                endedEventIds.add(event.getEventId());
+                holdoutKeysByNumber.remove(number);
+            }
+        });
+    }
 
-private void addChunk(EventChunk chunk, Set<String> endedEventIds) {
-    forEachSelectingEvent(chunk, (number, event) -> {
-        unsealedUnstartedCount += countUnstarted(event);
-        if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
-            finishedOrderKeySum += event.design().getOrderKey();
-            finishedEventsByNumber.put(number, event);
-            return;
-        }
-        endedEventIds.remove(event.getEventId());
-        if (event.design().hasHoldout()) {
-            holdoutKeysByNumber.put(number, event.design().getHoldout().getKey());
-        }
-        Contribution previous = contributionsByEventId.get(event.getEventId());
-        if (previous == null || !previous.isCurrent(event)) {
-            var next = new Contribution(event, event.periods().devices(), findHoldout(event));
-            replaceContribution(previous, next);
-            contributionsByEventId.put(event.getEventId(), next);
-        }
-    });
-}
+    private void addChunk(EventChunk chunk, Set<String> endedEventIds) {
+        forEachSelectingEvent(chunk, (number, event) -> {
+            unsealedUnstartedCount += countUnstarted(event);
+            if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
+                finishedOrderKeySum += event.design().getOrderKey();
+                finishedEventsByNumber.put(number, event);
+                return;
+            }
+            endedEventIds.remove(event.getEventId());
+            if (event.design().hasHoldout()) {
+                holdoutKeysByNumber.put(number, event.design().getHoldout().getKey());
+            }
+            Contribution previous = contributionsByEventId.get(event.getEventId());
+            if (previous == null || !previous.isCurrent(event)) {
+                var next = new Contribution(event, event.periods().devices(), findHoldout(event));
+                replaceContribution(previous, next);
+                contributionsByEventId.put(event.getEventId(), next);
+            }
+        });
+    }
 
-private static void forEachSelectingEvent(EventChunk chunk, BiConsumer<Long, CellEvent> consumer) {
-    for (int position = 0; position < chunk.getEvents().size(); position++) {
-        if (!chunk.getEvents().get(position).selectedDevices().isEmpty()) {
-            consumer.accept(chunk.getEventNumber(position), chunk.getEvents().get(position));
+    private static void forEachSelectingEvent(EventChunk chunk, BiConsumer<Long, CellEvent> consumer) {
+        for (int position = 0; position < chunk.getEvents().size(); position++) {
+            if (!chunk.getEvents().get(position).selectedDevices().isEmpty()) {
+                consumer.accept(
+                        chunk.getEventNumber(position), chunk.getEvents().get(position));
+            }
         }
     }
-}
 
-private static long countUnstarted(CellEvent event) {
-    return event.selectedDevices().getLongCardinality() - event.periods().devices().getLongCardinality();
-}
+    private static long countUnstarted(CellEvent event) {
+        return event.selectedDevices().getLongCardinality()
+                - event.periods().devices().getLongCardinality();
+    }
 
     private void replaceContribution(@Nullable Contribution known, Contribution next) {
         Contribution previous = known == null ? createEmptyContribution(next.event()) : known;

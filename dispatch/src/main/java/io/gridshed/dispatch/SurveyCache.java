@@ -6,6 +6,7 @@ import io.gridshed.cellstate.selection.CandidateTable;
 import io.gridshed.proto.cell.EventScope;
 import io.gridshed.proto.cell.EventSpec;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -46,6 +47,9 @@ final class SurveyCache {
 
     private final CellState state;
     private final OverlapIndex overlaps;
+    /** A quote, a round and the periodic refresh share one survey of the region, instead of competing for the cores. */
+    private final Object regionSurveyLock = new Object();
+
     private volatile @Nullable Entry regionEntry;
     private volatile @Nullable Entry scopedEntry;
     private volatile @Nullable Entry previewEntry;
@@ -56,17 +60,33 @@ final class SurveyCache {
     }
 
     CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
+        return findSurvey(spec, nowMillis).orElseGet(() -> {
+            if (!isWholeRegion(spec)) {
+                return refreshSurvey(spec, nowMillis);
+            }
+            synchronized (regionSurveyLock) {
+                return findSurvey(spec, nowMillis).orElseGet(() -> refreshSurvey(spec, nowMillis));
+            }
+        });
+    }
+
+    private Optional<CandidateSurvey> findSurvey(EventSpec spec, long nowMillis) {
         return Stream.of(regionEntry, scopedEntry, previewEntry)
                 .filter(Objects::nonNull)
                 .filter(entry -> entry.scope().equals(spec.getScope())
                         && isValid(entry, nowMillis, getLifetimeMillis(entry, isWholeRegion(spec))))
                 .map(Entry::survey)
-                .findFirst()
-                .orElseGet(() -> refreshSurvey(spec, nowMillis));
+                .findFirst();
     }
 
     /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire, unless a burst is under way. */
     CandidateSurvey refreshRegionSurvey(long nowMillis) {
+        synchronized (regionSurveyLock) {
+            return refreshRegionSurveyIfDue(nowMillis);
+        }
+    }
+
+    private CandidateSurvey refreshRegionSurveyIfDue(long nowMillis) {
         Entry entry = regionEntry;
         if (entry != null
                 && nowMillis - entry.survey().design().getSurveyMillis() < EXTENDED_LIFETIME_MILLIS

@@ -41,7 +41,11 @@ public final class FirstRoundBenchmark {
         for (int i = 0; i < EVENT_COUNT; i++) {
             benchmark.runEvent("E" + i);
         }
-        benchmark.millisByStep.asMap().forEach((name, millis) -> System.out.printf("%s=%.0f ", name, Quantiles.median().compute(millis)));
+        benchmark
+                .millisByStep
+                .asMap()
+                .forEach((name, millis) ->
+                        System.out.printf("%s=%.0f ", name, Quantiles.median().compute(millis)));
         Hasher hasher = Hashing.murmur3_128().newHasher();
         benchmark.region.state.captureSnapshot().forEach(part -> hasher.putBytes(part.toByteArray()));
         System.out.printf("snapshot_hash=%s%n", hasher.hash());

@@ -1,8 +1,8 @@
 package io.gridshed.dispatch;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.Hasher;
 import com.google.common.base.Stopwatch;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.gridshed.proto.cell.EventScope;
 import io.gridshed.proto.cell.EventSpec;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 public final class PassBenchmark {
     private static final int FEEDER_COUNT = 2000;
-private static final long RAMP_SHARE_WATTS_PER_MINUTE = 100_000_000;
+    private static final long RAMP_SHARE_WATTS_PER_MINUTE = 100_000_000;
     private static final int REPEAT_COUNT = 3;
 
     private PassBenchmark() {}
@@ -29,15 +29,21 @@ private static final long RAMP_SHARE_WATTS_PER_MINUTE = 100_000_000;
         region.advanceRound(deviceCount);
         region.commitPresence();
         region.planner.refreshSurvey(region.nowMillis);
-System.out.printf("start_ms=%d%n", measureMillis(() -> feeders.forEach(feeder -> {
-EventSpec.Builder spec = region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
-.setRampShareWattsPerMinute(RAMP_SHARE_WATTS_PER_MINUTE).setScope(EventScope.newBuilder().addFeeders(feeder));
-var _ = region.planner.quoteCapacity(spec.build(), region.nowMillis);
-region.deliverSpec(spec);
-runRound(region, feeder);
-})));
+        System.out.printf(
+                "start_ms=%d%n",
+                measureMillis(() -> feeders.forEach(feeder -> {
+                    EventSpec.Builder spec = region.createSpec(feeder, deviceCount / FEEDER_COUNT / 10, 10)
+                            .setRampShareWattsPerMinute(RAMP_SHARE_WATTS_PER_MINUTE)
+                            .setScope(EventScope.newBuilder().addFeeders(feeder));
+                    var _ = region.planner.quoteCapacity(spec.build(), region.nowMillis);
+                    region.deliverSpec(spec);
+                    runRound(region, feeder);
+                })));
         for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
-            region.advanceRound(deviceCount); region.commitPresence(); region.commitConfirmations(); long passMillis = measureMillis(() -> feeders.forEach(feeder -> runRound(region, feeder)));
+            region.advanceRound(deviceCount);
+            region.commitPresence();
+            region.commitConfirmations();
+            long passMillis = measureMillis(() -> feeders.forEach(feeder -> runRound(region, feeder)));
             long surveyMillis = measureMillis(() -> region.planner.refreshSurvey(region.nowMillis));
             EventSpec.Builder emergency = region.createSpec("emergency-" + repeat, deviceCount / 4, 100);
             long quoteMillis = measureMillis(() -> region.planner.quoteCapacity(emergency.build(), region.nowMillis));
@@ -53,10 +59,11 @@ runRound(region, feeder);
                     firstRoundMillis,
                     secondRoundMillis,
                     region.getEvent(emergency.getEventId()).assignedDevices().getCardinality());
-            region.deliverSpec(emergency.setRevision(2).setIsCancelled(true)); }
-Hasher hasher = Hashing.murmur3_128().newHasher();
-region.state.captureSnapshot().forEach(part -> hasher.putBytes(part.toByteArray()));
-System.out.printf("snapshot_hash=%s%n", hasher.hash());
+            region.deliverSpec(emergency.setRevision(2).setIsCancelled(true));
+        }
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        region.state.captureSnapshot().forEach(part -> hasher.putBytes(part.toByteArray()));
+        System.out.printf("snapshot_hash=%s%n", hasher.hash());
     }
 
     /** Unlike the fixture's method, this commits no presence first. */

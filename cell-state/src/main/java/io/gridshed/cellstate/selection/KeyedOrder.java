@@ -1,16 +1,14 @@
 package io.gridshed.cellstate.selection;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -28,8 +26,8 @@ public record KeyedOrder(long key, IntUnaryOperator rankKeys) {
     public static final int MAX_SEQUENTIAL_COUNT = 100_000;
 
     private static final int BATCH_SIZE = 256;
-private static final int BLOCK_SIZE = CandidateTable.BLOCK_SIZE;
-private static final double INITIAL_MARGIN_SIGMAS = 5;
+    private static final int BLOCK_SIZE = CandidateTable.BLOCK_SIZE;
+    private static final double INITIAL_MARGIN_SIGMAS = 5;
 
     /** Returns the order of an event's additions and releases. It is independent of other uses of {@code orderKey}. */
     public static KeyedOrder fromOrderKey(long orderKey, IntUnaryOperator rankKeys) {
@@ -57,70 +55,73 @@ private static final double INITIAL_MARGIN_SIGMAS = 5;
      */
     public RoaringBitmap takeFirstOfEach(IntFunction<RoaringBitmap> getGroup, int[] counts, boolean includesTies) {
         List<Draw> draws = new ArrayList<>();
-for (int i = 0; i < counts.length; i++) {
-    RoaringBitmap group = counts[i] == 0 ? new RoaringBitmap() : getGroup.apply(i);
-    if (!group.isEmpty()) {
-        int count = Math.min(counts[i], group.getCardinality());
-        draws.add(new Draw(group, count, INITIAL_MARGIN_SIGMAS * Math.sqrt(count)));
-    }
-}
-int lastIndex = draws.stream().mapToInt(draw -> draw.devices().last()).reduce(0, Math::max);
-var takenWords = new long[lastIndex / Long.SIZE + 1];
-while (!draws.isEmpty()) {
-    draws = markFirst(draws, lastIndex, includesTies, takenWords);
-}
-return BitSetUtil.bitmapOf(takenWords);
-}
-
-/** One group's part. Only the ranks within {@code margin} devices of the expected boundary are sorted. */
-private record Draw(RoaringBitmap devices, int count, double margin) {
-    long computeRank(int marginSign) {
-        return (long) (Math.max(0, count + marginSign * margin) * (0x1p63 / devices.getCardinality()));
-    }
-}
-
-private record Marks(int belowCount, IntArrayList between) {}
-
-/** Returns the draws whose margin was too narrow, with a wider one. All groups share one pass, in which a block's keys stay cached. */
-private List<Draw> markFirst(List<Draw> draws, int lastIndex, boolean includesTies, long[] takenWords) {
-    Function<UnaryOperator<RoaringBitmap>, List<Marks>> markPart = selectPart -> draws.stream()
-            .map(draw -> markBelow(selectPart.apply(draw.devices()), draw.computeRank(-1), draw.computeRank(1), takenWords))
-            .toList();
-    List<List<Marks>> parts = draws.stream().mapToInt(draw -> draw.devices().getCardinality()).sum() > MAX_SEQUENTIAL_COUNT
-            ? LongStream.rangeClosed(0, lastIndex / BLOCK_SIZE)
-                    .parallel()
-                    .mapToObj(block -> markPart.apply(devices -> devices.selectRange(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE)))
-                    .toList()
-            : List.of(markPart.apply(UnaryOperator.identity()));
-    List<Draw> widened = new ArrayList<>();
-    for (int i = 0; i < draws.size(); i++) {
-        Draw draw = draws.get(i);
-        var between = new IntArrayList();
-        int missingCount = draw.count();
-        for (List<Marks> part : parts) {
-            missingCount -= part.get(i).belowCount();
-            between.addAll(part.get(i).between());
+        for (int i = 0; i < counts.length; i++) {
+            RoaringBitmap group = counts[i] == 0 ? new RoaringBitmap() : getGroup.apply(i);
+            if (!group.isEmpty()) {
+                int count = Math.min(counts[i], group.getCardinality());
+                draws.add(new Draw(group, count, INITIAL_MARGIN_SIGMAS * Math.sqrt(count)));
+            }
         }
-        if (missingCount >= 0 && missingCount <= between.size()) {
-            markLowest(between, missingCount, includesTies, takenWords);
-        } else {
-            draw.devices().forEach((int index) -> takenWords[index / Long.SIZE] &= ~(1L << index));
-            widened.add(new Draw(draw.devices(), draw.count(), 2 * draw.margin()));
+        int lastIndex = draws.stream().mapToInt(draw -> draw.devices().last()).reduce(0, Math::max);
+        var takenWords = new long[lastIndex / Long.SIZE + 1];
+        while (!draws.isEmpty()) {
+            draws = markFirst(draws, lastIndex, includesTies, takenWords);
+        }
+        return BitSetUtil.bitmapOf(takenWords);
+    }
+
+    /** One group's part. Only the ranks within {@code margin} devices of the expected boundary are sorted. */
+    private record Draw(RoaringBitmap devices, int count, double margin) {
+        long computeRank(int marginSign) {
+            return (long) (Math.max(0, count + marginSign * margin) * (0x1p63 / devices.getCardinality()));
         }
     }
-    return widened;
-}
 
-private void markLowest(IntArrayList devices, int count, boolean includesTies, long[] takenWords) {
-    long[] ranks = devices.intStream().mapToLong(this::getRank).toArray();
-    long[] indexes = devices.intStream().asLongStream().toArray();
-    LongArrays.quickSort(ranks, indexes);
-    for (int i = 0; i < ranks.length && (i < count || (includesTies && i > 0 && ranks[i] == ranks[i - 1])); i++) {
-        takenWords[(int) indexes[i] / Long.SIZE] |= 1L << indexes[i];
+    private record Marks(int belowCount, IntArrayList between) {}
+
+    /** Returns the draws whose margin was too narrow, with a wider one. All groups share one pass, in which a block's keys stay cached. */
+    private List<Draw> markFirst(List<Draw> draws, int lastIndex, boolean includesTies, long[] takenWords) {
+        Function<UnaryOperator<RoaringBitmap>, List<Marks>> markPart = selectPart -> draws.stream()
+                .map(draw -> markBelow(
+                        selectPart.apply(draw.devices()), draw.computeRank(-1), draw.computeRank(1), takenWords))
+                .toList();
+        List<List<Marks>> parts =
+                draws.stream().mapToInt(draw -> draw.devices().getCardinality()).sum() > MAX_SEQUENTIAL_COUNT
+                        ? LongStream.rangeClosed(0, lastIndex / BLOCK_SIZE)
+                                .parallel()
+                                .mapToObj(block -> markPart.apply(
+                                        devices -> devices.selectRange(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE)))
+                                .toList()
+                        : List.of(markPart.apply(UnaryOperator.identity()));
+        List<Draw> widened = new ArrayList<>();
+        for (int i = 0; i < draws.size(); i++) {
+            Draw draw = draws.get(i);
+            var between = new IntArrayList();
+            int missingCount = draw.count();
+            for (List<Marks> part : parts) {
+                missingCount -= part.get(i).belowCount();
+                between.addAll(part.get(i).between());
+            }
+            if (missingCount >= 0 && missingCount <= between.size()) {
+                markLowest(between, missingCount, includesTies, takenWords);
+            } else {
+                draw.devices().forEach((int index) -> takenWords[index / Long.SIZE] &= ~(1L << index));
+                widened.add(new Draw(draw.devices(), draw.count(), 2 * draw.margin()));
+            }
+        }
+        return widened;
     }
-}
 
-private Marks markBelow(RoaringBitmap devices, long lowRank, long highRank, long[] takenWords) {
+    private void markLowest(IntArrayList devices, int count, boolean includesTies, long[] takenWords) {
+        long[] ranks = devices.intStream().mapToLong(this::getRank).toArray();
+        long[] indexes = devices.intStream().asLongStream().toArray();
+        LongArrays.quickSort(ranks, indexes);
+        for (int i = 0; i < ranks.length && (i < count || (includesTies && i > 0 && ranks[i] == ranks[i - 1])); i++) {
+            takenWords[(int) indexes[i] / Long.SIZE] |= 1L << indexes[i];
+        }
+    }
+
+    private Marks markBelow(RoaringBitmap devices, long lowRank, long highRank, long[] takenWords) {
         var batch = new int[BATCH_SIZE];
         var between = new IntArrayList();
         int belowCount = 0;

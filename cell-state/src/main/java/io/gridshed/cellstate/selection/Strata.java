@@ -105,7 +105,8 @@ public final class Strata {
         IntUnaryOperator keys = rankKeys;
         if (keys == null) {
             keys = candidates.cardinalityExceeds(MIN_CODED_COUNT)
-                    ? RankKeys.copyKeys(candidates, units) : units::getRankKey;
+                    ? RankKeys.copyKeys(candidates, units)
+                    : units::getRankKey;
             rankKeys = keys;
         }
         return keys;
@@ -232,16 +233,16 @@ public final class Strata {
         RoaringBitmap surveyed = filterDevices.apply(RoaringBitmap.or(planes.iterator()));
         candidates.or(surveyed);
         // After each plane, element i has the devices whose code ends in the bits of i.
-List<RoaringBitmap> devicesByCode = List.of(surveyed);
-for (RoaringBitmap plane : planes) {
-    List<RoaringBitmap> divided = new ArrayList<>();
-    devicesByCode.forEach(devices -> divided.add(RoaringBitmap.andNot(devices, plane)));
-    devicesByCode.forEach(devices -> divided.add(RoaringBitmap.and(devices, plane)));
-    devicesByCode = divided;
-}
-for (int code = 1; code <= stratumCount; code++) {
-    members.add(devicesByCode.get(code % devicesByCode.size()));
-    surveyMillis.add(timeMillis);
-}
+        List<RoaringBitmap> devicesByCode = List.of(surveyed);
+        for (RoaringBitmap plane : planes) {
+            List<RoaringBitmap> divided = new ArrayList<>();
+            devicesByCode.forEach(devices -> divided.add(RoaringBitmap.andNot(devices, plane)));
+            devicesByCode.forEach(devices -> divided.add(RoaringBitmap.and(devices, plane)));
+            devicesByCode = divided;
+        }
+        for (int code = 1; code <= stratumCount; code++) {
+            members.add(devicesByCode.get(code % devicesByCode.size()));
+            surveyMillis.add(timeMillis);
+        }
     }
 }

@@ -57,19 +57,22 @@ public final class StratumCodes {
         long[] surveyedWords = BitSetUtil.toLongArray(surveyed);
         var planes = new long[Integer.SIZE - Integer.numberOfLeadingZeros(strata.size())][surveyedWords.length];
         streamBlocks(surveyed, surveyedWords.length).forEach(blockIndex -> {
-    var cells = new char[CandidateTable.BLOCK_SIZE];
-    CharBuffer block = table.getCellBlock(blockIndex).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asCharBuffer();
-    block.get(cells, 0, block.length());
-    var packedCodes = new long[Long.BYTES];
-    int endIndex = Math.min(surveyedWords.length, (blockIndex + 1) * WORDS_PER_BLOCK);
-    for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
-        packCodes(codesByCell, cells, wordIndex % WORDS_PER_BLOCK * Long.SIZE, packedCodes);
-        for (int bit = 0; bit < planes.length; bit++) {
-            planes[bit][wordIndex] = gatherBits(packedCodes, bit) & surveyedWords[wordIndex];
-        }
-    }
-});
-return Arrays.stream(planes).map(BitSetUtil::bitmapOf).toList();
+            var cells = new char[CandidateTable.BLOCK_SIZE];
+            CharBuffer block = table.getCellBlock(blockIndex)
+                    .asReadOnlyByteBuffer()
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .asCharBuffer();
+            block.get(cells, 0, block.length());
+            var packedCodes = new long[Long.BYTES];
+            int endIndex = Math.min(surveyedWords.length, (blockIndex + 1) * WORDS_PER_BLOCK);
+            for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
+                packCodes(codesByCell, cells, wordIndex % WORDS_PER_BLOCK * Long.SIZE, packedCodes);
+                for (int bit = 0; bit < planes.length; bit++) {
+                    planes[bit][wordIndex] = gatherBits(packedCodes, bit) & surveyedWords[wordIndex];
+                }
+            }
+        });
+        return Arrays.stream(planes).map(BitSetUtil::bitmapOf).toList();
     }
 
     /** Appends the strata of one survey, whose devices are in no earlier one. */
@@ -125,15 +128,14 @@ return Arrays.stream(planes).map(BitSetUtil::bitmapOf).toList();
             boundariesByCode[i + 1] = boundaries.get(i);
         }
         long[] words = BitSetUtil.toLongArray(pool);
-        streamBlocks(pool, words.length)
-                .forEach(blockIndex -> filterBlock(words, blockIndex, order, boundariesByCode));
+        streamBlocks(pool, words.length).forEach(blockIndex -> filterBlock(words, blockIndex, order, boundariesByCode));
         return BitSetUtil.bitmapOf(words);
     }
 
     private static IntStream streamBlocks(RoaringBitmap devices, int wordCount) {
-    IntStream blocks = IntStream.range(0, Math.ceilDiv(wordCount, WORDS_PER_BLOCK));
-    return devices.cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks;
-}
+        IntStream blocks = IntStream.range(0, Math.ceilDiv(wordCount, WORDS_PER_BLOCK));
+        return devices.cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks;
+    }
 
     private void filterBlock(long[] words, int blockIndex, CommittedOrder order, long[] boundariesByCode) {
         ImmutableIntArray rankKeys = order.table().getRankKeyBlock(blockIndex);
@@ -161,12 +163,13 @@ return Arrays.stream(planes).map(BitSetUtil::bitmapOf).toList();
         }
         long[] words = BitSetUtil.toLongArray(devices);
         streamBlocks(devices, words.length).forEach(blockIndex -> {
-int endIndex = Math.min(words.length, (blockIndex + 1) * WORDS_PER_BLOCK);
-for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
-    if (words[wordIndex] != 0) {
-        addToWord(words[wordIndex], wordIndex * Long.SIZE, increment);
-    }
-}});
+            int endIndex = Math.min(words.length, (blockIndex + 1) * WORDS_PER_BLOCK);
+            for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
+                if (words[wordIndex] != 0) {
+                    addToWord(words[wordIndex], wordIndex * Long.SIZE, increment);
+                }
+            }
+        });
     }
 
     private void addToWord(long word, int firstDeviceIndex, int increment) {

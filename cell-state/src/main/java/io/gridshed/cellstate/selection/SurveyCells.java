@@ -1,11 +1,11 @@
 package io.gridshed.cellstate.selection;
 
-import io.gridshed.registry.device.DeviceField;
-import java.util.Arrays;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.registry.device.DeviceField;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.device.SharedHomes;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -32,86 +32,90 @@ public final class SurveyCells {
     private SurveyCells() {}
 
     /**
- * Returns each device's cell. The members of a shared home have the home's levels: its highest usage, and its mix.
- *
- * @param ownCells see {@link #findOwnCells}
- * @param getUseCount returns how many unfinished events have used a device of the same homes
- */
-public static int[] findCells(DeviceRegistry registry, int[] deviceIndexes, int[] ownCells, IntUnaryOperator getUseCount) {
-    SharedHomes homes = registry.getUnits().getHomes();
-    int[] homeNumbers = homes.getHomeNumbers(deviceIndexes);
-    // Neighbors often share a home, which is then read once.
-    var listedHomes = new int[homeNumbers.length + 1];
-    var positions = new int[homeNumbers.length];
-    int listedCount = 0;
-    int previousNumber = 0;
-    for (int i = 0; i < homeNumbers.length; i++) {
-        listedHomes[listedCount] = homeNumbers[i];
-        listedCount += (homeNumbers[i] != 0 ? 1 : 0) & (homeNumbers[i] != previousNumber ? 1 : 0);
-        positions[i] = listedCount - 1;
-        previousNumber = homeNumbers[i];
-    }
-    SharedHomes.Members members = homes.listOwnedMembers(Arrays.copyOf(listedHomes, listedCount));
-    int[] memberTypes = registry.getValues(DeviceField.DEVICE_TYPE, members.deviceIndexes());
-    int[] memberCounts = registry.getValues(DeviceField.SEASON_EVENT_COUNT, members.deviceIndexes());
-    var eventCounts = new int[listedCount];
-    var mixes = new int[listedCount];
-    for (int i = 0; i < memberTypes.length; i++) {
-        int position = members.positions()[i];
-        eventCounts[position] = Math.max(eventCounts[position], memberCounts[i] - getUseCount.applyAsInt(members.deviceIndexes()[i]));
-        mixes[position] |= 1 << memberTypes[i];
-    }
-    int[] cells = ownCells.clone();
-    for (int i = 0; i < cells.length; i++) {
-        int classIndex = FIRST_HOME_CLASS + getClassIndex(ownCells[i]);
-        // The device can have left its group since ownCells was computed.
-        if (homeNumbers[i] != 0 && classIndex < CLASS_COUNT) {
-            cells[i] = toCell(classIndex, Math.min(eventCounts[positions[i]], LEVEL_COUNT - 1), mixes[positions[i]]);
+     * Returns each device's cell. The members of a shared home have the home's levels: its highest usage, and its mix.
+     *
+     * @param ownCells see {@link #findOwnCells}
+     * @param getUseCount returns how many unfinished events have used a device of the same homes
+     */
+    public static int[] findCells(
+            DeviceRegistry registry, int[] deviceIndexes, int[] ownCells, IntUnaryOperator getUseCount) {
+        SharedHomes homes = registry.getUnits().getHomes();
+        int[] homeNumbers = homes.getHomeNumbers(deviceIndexes);
+        // Neighbors often share a home, which is then read once.
+        var listedHomes = new int[homeNumbers.length + 1];
+        var positions = new int[homeNumbers.length];
+        int listedCount = 0;
+        int previousNumber = 0;
+        for (int i = 0; i < homeNumbers.length; i++) {
+            listedHomes[listedCount] = homeNumbers[i];
+            listedCount += (homeNumbers[i] != 0 ? 1 : 0) & (homeNumbers[i] != previousNumber ? 1 : 0);
+            positions[i] = listedCount - 1;
+            previousNumber = homeNumbers[i];
         }
+        SharedHomes.Members members = homes.listOwnedMembers(Arrays.copyOf(listedHomes, listedCount));
+        int[] memberTypes = registry.getValues(DeviceField.DEVICE_TYPE, members.deviceIndexes());
+        int[] memberCounts = registry.getValues(DeviceField.SEASON_EVENT_COUNT, members.deviceIndexes());
+        var eventCounts = new int[listedCount];
+        var mixes = new int[listedCount];
+        for (int i = 0; i < memberTypes.length; i++) {
+            int position = members.positions()[i];
+            eventCounts[position] = Math.max(
+                    eventCounts[position], memberCounts[i] - getUseCount.applyAsInt(members.deviceIndexes()[i]));
+            mixes[position] |= 1 << memberTypes[i];
+        }
+        int[] cells = ownCells.clone();
+        for (int i = 0; i < cells.length; i++) {
+            int classIndex = FIRST_HOME_CLASS + getClassIndex(ownCells[i]);
+            // The device can have left its group since ownCells was computed.
+            if (homeNumbers[i] != 0 && classIndex < CLASS_COUNT) {
+                cells[i] =
+                        toCell(classIndex, Math.min(eventCounts[positions[i]], LEVEL_COUNT - 1), mixes[positions[i]]);
+            }
+        }
+        return cells;
     }
-    return cells;
-}
 
     /**
- * Returns the cell that each device would have as its home's only one.
- *
- * @param getUseCount returns how many unfinished events have used a device
- */
-public static int[] findOwnCells(DeviceRegistry registry, int[] deviceIndexes, IntUnaryOperator getUseCount) {
-    int[] groups = registry.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
-    int[] types = registry.getValues(DeviceField.DEVICE_TYPE, deviceIndexes);
-    int[] meteringKinds = registry.getValues(DeviceField.METERING_KIND, deviceIndexes);
-    int[] refreshSeconds = registry.getValues(DeviceField.REFRESH_SECONDS, deviceIndexes);
-    int[] ratedWatts = registry.getValues(DeviceField.RATED_WATTS, deviceIndexes);
-    int[] eventCounts = registry.getValues(DeviceField.SEASON_EVENT_COUNT, deviceIndexes);
-    var cells = new int[deviceIndexes.length];
-    for (int i = 0; i < cells.length; i++) {
-        cells[i] = groups[i] != 0
-                ? findGroupCell(registry, registry.getUnits().findRepresentative(deviceIndexes[i]))
-                : toOwnCell(
-                        types[i],
-                        MeteringKind.ALL.get(meteringKinds[i]),
-                        refreshSeconds[i],
-                        ratedWatts[i],
-                        // Counting an unfinished event would put its devices in a stratum without controls.
-                        eventCounts[i] - getUseCount.applyAsInt(deviceIndexes[i]));
+     * Returns the cell that each device would have as its home's only one.
+     *
+     * @param getUseCount returns how many unfinished events have used a device
+     */
+    public static int[] findOwnCells(DeviceRegistry registry, int[] deviceIndexes, IntUnaryOperator getUseCount) {
+        int[] groups = registry.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
+        int[] types = registry.getValues(DeviceField.DEVICE_TYPE, deviceIndexes);
+        int[] meteringKinds = registry.getValues(DeviceField.METERING_KIND, deviceIndexes);
+        int[] refreshSeconds = registry.getValues(DeviceField.REFRESH_SECONDS, deviceIndexes);
+        int[] ratedWatts = registry.getValues(DeviceField.RATED_WATTS, deviceIndexes);
+        int[] eventCounts = registry.getValues(DeviceField.SEASON_EVENT_COUNT, deviceIndexes);
+        var cells = new int[deviceIndexes.length];
+        for (int i = 0; i < cells.length; i++) {
+            cells[i] = groups[i] != 0
+                    ? findGroupCell(registry, registry.getUnits().findRepresentative(deviceIndexes[i]))
+                    : toOwnCell(
+                            types[i],
+                            MeteringKind.ALL.get(meteringKinds[i]),
+                            refreshSeconds[i],
+                            ratedWatts[i],
+                            // Counting an unfinished event would put its devices in a stratum without controls.
+                            eventCounts[i] - getUseCount.applyAsInt(deviceIndexes[i]));
+        }
+        return cells;
     }
-    return cells;
-}
 
-private static int toOwnCell(int typeOrdinal, MeteringKind kind, int refreshSeconds, int ratedWatts, int eventCount) {
-    // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is overstated.
-    boolean isEstimated = kind == MeteringKind.RUNTIME;
-    int classOffset = switch (Telemetry.findTelemetry(kind, refreshSeconds)) {
-        case PROMPT -> isEstimated ? 1 : 0;
-        case LATE -> PROMPT_CLASS_COUNT;
-        case NONE -> PROMPT_CLASS_COUNT + 1;
-    };
-    return toCell(
-            2 * typeOrdinal + classOffset,
-            Math.clamp(eventCount, 0, LEVEL_COUNT - 1),
-            isEstimated ? 0 : computeSizeLevel(ratedWatts));
-}
+    private static int toOwnCell(
+            int typeOrdinal, MeteringKind kind, int refreshSeconds, int ratedWatts, int eventCount) {
+        // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is overstated.
+        boolean isEstimated = kind == MeteringKind.RUNTIME;
+        int classOffset = switch (Telemetry.findTelemetry(kind, refreshSeconds)) {
+            case PROMPT -> isEstimated ? 1 : 0;
+            case LATE -> PROMPT_CLASS_COUNT;
+            case NONE -> PROMPT_CLASS_COUNT + 1;
+        };
+        return toCell(
+                2 * typeOrdinal + classOffset,
+                Math.clamp(eventCount, 0, LEVEL_COUNT - 1),
+                isEstimated ? 0 : computeSizeLevel(ratedWatts));
+    }
 
     /** The members of a group are not independent samples, so their reports count as late however prompt they are. */
     private static int findGroupCell(DeviceRegistry registry, int representativeIndex) {

@@ -15,13 +15,13 @@ public enum Telemetry {
     public static final int MAX_PROMPT_REFRESH_SECONDS = 300;
 
     public static Telemetry findTelemetry(DeviceRegistry registry, int deviceIndex) {
-    return findTelemetry(registry.getMeteringKind(deviceIndex), registry.getRefreshSeconds(deviceIndex));
-}
-
-static Telemetry findTelemetry(MeteringKind kind, int refreshSeconds) {
-    if (kind == MeteringKind.NONE) {
-        return NONE;
+        return findTelemetry(registry.getMeteringKind(deviceIndex), registry.getRefreshSeconds(deviceIndex));
     }
-    return refreshSeconds > MAX_PROMPT_REFRESH_SECONDS ? LATE : PROMPT;
-}
+
+    static Telemetry findTelemetry(MeteringKind kind, int refreshSeconds) {
+        if (kind == MeteringKind.NONE) {
+            return NONE;
+        }
+        return refreshSeconds > MAX_PROMPT_REFRESH_SECONDS ? LATE : PROMPT;
+    }
 }

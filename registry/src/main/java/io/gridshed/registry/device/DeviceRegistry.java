@@ -90,8 +90,8 @@ public interface DeviceRegistry {
 
     RandomizationUnits getUnits();
 
-/** See {@link DeviceTable#getValues}. */
-int[] getValues(DeviceField field, int[] deviceIndexes);
+    /** See {@link DeviceTable#getValues}. */
+    int[] getValues(DeviceField field, int[] deviceIndexes);
 
     /** See {@link HomeCounts#countHomes}. */
     int countHomes(RoaringBitmap devices);

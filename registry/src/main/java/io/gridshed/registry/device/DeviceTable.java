@@ -147,19 +147,19 @@ public final class DeviceTable {
     }
 
     /** Returns the value of each of {@code deviceIndexes}, at a fraction of the cost of {@link #getValue}. */
-public int[] getValues(DeviceField field, int[] deviceIndexes) {
-    return columns[field.ordinal()].getValues(deviceIndexes);
-}
+    public int[] getValues(DeviceField field, int[] deviceIndexes) {
+        return columns[field.ordinal()].getValues(deviceIndexes);
+    }
 
-/** Returns a new bitmap of the {@code devices} whose unsigned {@code field} is at least {@code minValue}. */
-public RoaringBitmap filterByMinimum(DeviceField field, RoaringBitmap devices, long minValue) {
-    return columns[field.ordinal()].filterByRange(devices, minValue, Long.MAX_VALUE);
-}
+    /** Returns a new bitmap of the {@code devices} whose unsigned {@code field} is at least {@code minValue}. */
+    public RoaringBitmap filterByMinimum(DeviceField field, RoaringBitmap devices, long minValue) {
+        return columns[field.ordinal()].filterByRange(devices, minValue, Long.MAX_VALUE);
+    }
 
-/** Adds {@code difference} to {@link DeviceField#SEASON_EVENT_COUNT}, with a floor of 0. */
-public void changeSeasonEventCounts(RoaringBitmap devices, int difference) {
-    columns[DeviceField.SEASON_EVENT_COUNT.ordinal()].addToValues(devices, difference);
-}
+    /** Adds {@code difference} to {@link DeviceField#SEASON_EVENT_COUNT}, with a floor of 0. */
+    public void changeSeasonEventCounts(RoaringBitmap devices, int difference) {
+        columns[DeviceField.SEASON_EVENT_COUNT.ordinal()].addToValues(devices, difference);
+    }
 
     public void setValue(DeviceField field, int deviceIndex, int value) {
         LabelIndex labelIndex = labelIndexes.get(field);

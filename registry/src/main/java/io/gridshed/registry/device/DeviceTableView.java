@@ -128,9 +128,9 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
-public int[] getValues(DeviceField field, int[] deviceIndexes) {
-    return table.get().getValues(field, deviceIndexes);
-}
+    public int[] getValues(DeviceField field, int[] deviceIndexes) {
+        return table.get().getValues(field, deviceIndexes);
+    }
 
     @Override
     public String getHomeId(int deviceIndex) {

@@ -1,9 +1,9 @@
 package io.gridshed.registry.device;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -17,9 +17,9 @@ final class HomeIndex {
     private final IntColumn previousLinks = new IntColumn();
 
     /** For each device, the position of its home in the array that was asked for. */
-record HomeMembers(IntArrayList positions, IntArrayList deviceIndexes) {}
+    record HomeMembers(IntArrayList positions, IntArrayList deviceIndexes) {}
 
-/** The home 0 means none, and is not indexed. */
+    /** The home 0 means none, and is not indexed. */
     synchronized void moveDevice(int deviceIndex, int oldHome, int newHome) {
         if (oldHome != 0) {
             deviceCountsByHome.setValue(oldHome, countDevices(oldHome) - 1);
@@ -68,31 +68,31 @@ record HomeMembers(IntArrayList positions, IntArrayList deviceIndexes) {}
     }
 
     int[] countDevices(int[] homes) {
-    return deviceCountsByHome.getValues(homes);
-}
-
-/**
- * Lists up to {@code maxCount} devices of each of {@code homes}. It takes no lock, so a home that the writer changes meanwhile
- * can lack a device, or have one of another home.
- */
-HomeMembers listDevices(int[] homes, int maxCount) {
-    var members = new HomeMembers(new IntArrayList(2 * homes.length), new IntArrayList(2 * homes.length));
-    int[] links = firstLinksByHome.getValues(homes);
-    int[] positions = IntStream.range(0, homes.length).toArray();
-    for (int step = 0; step < maxCount && links.length > 0; step++) {
-        int count = 0;
-        for (int i = 0; i < links.length; i++) {
-            int link = links[i];
-            positions[count] = positions[i];
-            links[count] = link - 1;
-            count += link == 0 ? 0 : 1;
-        }
-        members.positions().addElements(members.positions().size(), positions, 0, count);
-        members.deviceIndexes().addElements(members.deviceIndexes().size(), links, 0, count);
-        links = nextLinks.getValues(Arrays.copyOf(links, count));
+        return deviceCountsByHome.getValues(homes);
     }
-    return members;
-}
+
+    /**
+     * Lists up to {@code maxCount} devices of each of {@code homes}. It takes no lock, so a home that the writer changes meanwhile
+     * can lack a device, or have one of another home.
+     */
+    HomeMembers listDevices(int[] homes, int maxCount) {
+        var members = new HomeMembers(new IntArrayList(2 * homes.length), new IntArrayList(2 * homes.length));
+        int[] links = firstLinksByHome.getValues(homes);
+        int[] positions = IntStream.range(0, homes.length).toArray();
+        for (int step = 0; step < maxCount && links.length > 0; step++) {
+            int count = 0;
+            for (int i = 0; i < links.length; i++) {
+                int link = links[i];
+                positions[count] = positions[i];
+                links[count] = link - 1;
+                count += link == 0 ? 0 : 1;
+            }
+            members.positions().addElements(members.positions().size(), positions, 0, count);
+            members.deviceIndexes().addElements(members.deviceIndexes().size(), links, 0, count);
+            links = nextLinks.getValues(Arrays.copyOf(links, count));
+        }
+        return members;
+    }
 
     synchronized void forEachDevice(int home, IntConsumer action) {
         for (int link = firstLinksByHome.getValue(home); link != 0; link = nextLinks.getValue(link - 1)) {

@@ -1,9 +1,9 @@
 package io.gridshed.registry.device;
 
-import io.gridshed.registry.format.Bitmaps;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.gridshed.registry.format.Bitmaps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -26,7 +25,7 @@ public final class IntColumn {
     private static final int PAGE_SHIFT = 14;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final int MIN_INDEXES_PER_COMPARED_PAGE = 256;
-private static final byte[] ZERO_PAGE = new byte[PAGE_SIZE];
+    private static final byte[] ZERO_PAGE = new byte[PAGE_SIZE];
     private static final VarHandle BYTE_ELEMENT = MethodHandles.arrayElementVarHandle(byte[].class);
     private static final VarHandle CHAR_ELEMENT = MethodHandles.arrayElementVarHandle(char[].class);
     private static final VarHandle INT_ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
@@ -107,106 +106,108 @@ private static final byte[] ZERO_PAGE = new byte[PAGE_SIZE];
     }
 
     /** Returns the value at each of {@code indexes}. It is fastest if neighbors are in one page. */
-public int[] getValues(int[] indexes) {
-    Object[] currentPages = pages;
-    var values = new int[indexes.length];
-    for (int position = 0; position < indexes.length; ) {
-        int pageIndex = indexes[position] >>> PAGE_SHIFT;
-        position = readElements(
-                pageIndex < currentPages.length ? currentPages[pageIndex] : ZERO_PAGE, indexes, position, values);
+    public int[] getValues(int[] indexes) {
+        Object[] currentPages = pages;
+        var values = new int[indexes.length];
+        for (int position = 0; position < indexes.length; ) {
+            int pageIndex = indexes[position] >>> PAGE_SHIFT;
+            position = readElements(
+                    pageIndex < currentPages.length ? currentPages[pageIndex] : ZERO_PAGE, indexes, position, values);
+        }
+        VarHandle.acquireFence();
+        return values;
     }
-    VarHandle.acquireFence();
-    return values;
-}
 
-/** Reads from {@code start} on, and returns the position of the first index in another page. */
-private static int readElements(Object page, int[] indexes, int start, int[] values) {
-    int firstIndex = indexes[start] & -PAGE_SIZE;
-    int position = start;
-    if (page instanceof byte[] bytes) {
-        for (; position < indexes.length && (indexes[position] ^ firstIndex) >>> PAGE_SHIFT == 0; position++) {
-            values[position] = Byte.toUnsignedInt(bytes[indexes[position] - firstIndex]);
+    /** Reads from {@code start} on, and returns the position of the first index in another page. */
+    private static int readElements(Object page, int[] indexes, int start, int[] values) {
+        int firstIndex = indexes[start] & -PAGE_SIZE;
+        int position = start;
+        if (page instanceof byte[] bytes) {
+            for (; position < indexes.length && (indexes[position] ^ firstIndex) >>> PAGE_SHIFT == 0; position++) {
+                values[position] = Byte.toUnsignedInt(bytes[indexes[position] - firstIndex]);
+            }
+        } else if (page instanceof char[] chars) {
+            for (; position < indexes.length && (indexes[position] ^ firstIndex) >>> PAGE_SHIFT == 0; position++) {
+                values[position] = chars[indexes[position] - firstIndex];
+            }
+        } else {
+            var ints = (int[]) page;
+            for (; position < indexes.length && (indexes[position] ^ firstIndex) >>> PAGE_SHIFT == 0; position++) {
+                values[position] = ints[indexes[position] - firstIndex];
+            }
         }
-    } else if (page instanceof char[] chars) {
-        for (; position < indexes.length && (indexes[position] ^ firstIndex) >>> PAGE_SHIFT == 0; position++) {
-            values[position] = chars[indexes[position] - firstIndex];
-        }
-    } else {
-        var ints = (int[]) page;
-        for (; position < indexes.length && (indexes[position] ^ firstIndex) >>> PAGE_SHIFT == 0; position++) {
-            values[position] = ints[indexes[position] - firstIndex];
-        }
+        return position;
     }
-    return position;
-}
 
-/** Returns a new bitmap of the {@code indexes} whose value is 0, or of the others. */
-public RoaringBitmap filterIndexes(RoaringBitmap indexes, boolean isZero) {
-    return isZero ? filterByRange(indexes, 0, 0) : filterByRange(indexes, 1, Long.MAX_VALUE);
-}
-
-/** Returns a new bitmap of the {@code indexes} whose unsigned value is in a closed range. */
-public RoaringBitmap filterByRange(RoaringBitmap indexes, long minValue, long maxValue) {
-    return Bitmaps.filterBatches(omitUniformPages(indexes, minValue, maxValue), batch -> {
-        int[] values = getValues(batch);
-        int passedCount = 0;
-        for (int i = 0; i < batch.length; i++) {
-            long value = Integer.toUnsignedLong(values[i]);
-            batch[passedCount] = batch[i];
-            passedCount += value >= minValue && value <= maxValue ? 1 : 0;
-        }
-        return passedCount;
-    });
-}
-
-/** Leaves out the pages that have one value, outside the range. Most pages of a flag are such, and comparing one is vectorized. */
-private RoaringBitmap omitUniformPages(RoaringBitmap indexes, long minValue, long maxValue) {
-    Object[] currentPages = pages;
-    if (!indexes.cardinalityExceeds(MIN_INDEXES_PER_COMPARED_PAGE * (long) currentPages.length)) {
-        return indexes;
+    /** Returns a new bitmap of the {@code indexes} whose value is 0, or of the others. */
+    public RoaringBitmap filterIndexes(RoaringBitmap indexes, boolean isZero) {
+        return isZero ? filterByRange(indexes, 0, 0) : filterByRange(indexes, 1, Long.MAX_VALUE);
     }
-    var scanned = new RoaringBitmap();
-    for (int pageIndex = 0; pageIndex < currentPages.length; pageIndex++) {
-        if (!(currentPages[pageIndex] instanceof byte[] bytes
-                && (Byte.toUnsignedInt(bytes[0]) < minValue || Byte.toUnsignedInt(bytes[0]) > maxValue)
-                && Arrays.equals(bytes, 0, PAGE_SIZE - 1, bytes, 1, PAGE_SIZE))) {
-            scanned.add((long) pageIndex << PAGE_SHIFT, (pageIndex + 1L) << PAGE_SHIFT);
-        }
-    }
-    VarHandle.acquireFence();
-    if (minValue <= 0) {
-        long endIndex = (long) currentPages.length << PAGE_SHIFT;
-scanned.add(endIndex, Math.max(endIndex, Integer.toUnsignedLong(indexes.last()) + 1));
-    }
-    return RoaringBitmap.and(indexes, scanned);
-}
 
-/** Adds {@code difference} to the value at each of {@code indexes}, with a floor of 0. */
-public void addToValues(RoaringBitmap indexes, int difference) {
-    Bitmaps.forEachBatch(indexes, batch -> {
-        int[] values = getValues(batch);
-        for (int position = 0; position < batch.length; ) {
-            setValue(batch[position], Math.max(0, values[position] + difference));
-            position = addToBytes(batch, values, position + 1, difference);
-        }
-    });
-    VarHandle.releaseFence();
-}
-
-/** Continues in the previous position's page while {@link #setValue} would only store a byte, and returns the next position. */
-private int addToBytes(int[] indexes, int[] values, int start, int difference) {
-    int pageIndex = indexes[start - 1] >>> PAGE_SHIFT;
-    int position = start;
-    if (writablePages.get(pageIndex) && pages[pageIndex] instanceof byte[] bytes) {
-        int firstIndex = pageIndex << PAGE_SHIFT;
-        for (; position < indexes.length && indexes[position] - firstIndex < PAGE_SIZE - 1 && (values[position] + difference) >>> Byte.SIZE == 0; position++) {
-            bytes[indexes[position] - firstIndex] = (byte) (values[position] + difference);
-        }
+    /** Returns a new bitmap of the {@code indexes} whose unsigned value is in a closed range. */
+    public RoaringBitmap filterByRange(RoaringBitmap indexes, long minValue, long maxValue) {
+        return Bitmaps.filterBatches(omitUniformPages(indexes, minValue, maxValue), batch -> {
+            int[] values = getValues(batch);
+            int passedCount = 0;
+            for (int i = 0; i < batch.length; i++) {
+                long value = Integer.toUnsignedLong(values[i]);
+                batch[passedCount] = batch[i];
+                passedCount += value >= minValue && value <= maxValue ? 1 : 0;
+            }
+            return passedCount;
+        });
     }
-    return position;
-}
 
-    
+    /** Leaves out the pages that have one value, outside the range. Most pages of a flag are such, and comparing one is vectorized. */
+    private RoaringBitmap omitUniformPages(RoaringBitmap indexes, long minValue, long maxValue) {
+        Object[] currentPages = pages;
+        if (!indexes.cardinalityExceeds(MIN_INDEXES_PER_COMPARED_PAGE * (long) currentPages.length)) {
+            return indexes;
+        }
+        var scanned = new RoaringBitmap();
+        for (int pageIndex = 0; pageIndex < currentPages.length; pageIndex++) {
+            if (!(currentPages[pageIndex] instanceof byte[] bytes
+                    && (Byte.toUnsignedInt(bytes[0]) < minValue || Byte.toUnsignedInt(bytes[0]) > maxValue)
+                    && Arrays.equals(bytes, 0, PAGE_SIZE - 1, bytes, 1, PAGE_SIZE))) {
+                scanned.add((long) pageIndex << PAGE_SHIFT, (pageIndex + 1L) << PAGE_SHIFT);
+            }
+        }
+        VarHandle.acquireFence();
+        if (minValue <= 0) {
+            long endIndex = (long) currentPages.length << PAGE_SHIFT;
+            scanned.add(endIndex, Math.max(endIndex, Integer.toUnsignedLong(indexes.last()) + 1));
+        }
+        return RoaringBitmap.and(indexes, scanned);
+    }
+
+    /** Adds {@code difference} to the value at each of {@code indexes}, with a floor of 0. */
+    public void addToValues(RoaringBitmap indexes, int difference) {
+        Bitmaps.forEachBatch(indexes, batch -> {
+            int[] values = getValues(batch);
+            for (int position = 0; position < batch.length; ) {
+                setValue(batch[position], Math.max(0, values[position] + difference));
+                position = addToBytes(batch, values, position + 1, difference);
+            }
+        });
+        VarHandle.releaseFence();
+    }
+
+    /** Continues in the previous position's page while {@link #setValue} would only store a byte, and returns the next position. */
+    private int addToBytes(int[] indexes, int[] values, int start, int difference) {
+        int pageIndex = indexes[start - 1] >>> PAGE_SHIFT;
+        int position = start;
+        if (writablePages.get(pageIndex) && pages[pageIndex] instanceof byte[] bytes) {
+            int firstIndex = pageIndex << PAGE_SHIFT;
+            for (;
+                    position < indexes.length
+                            && indexes[position] - firstIndex < PAGE_SIZE - 1
+                            && (values[position] + difference) >>> Byte.SIZE == 0;
+                    position++) {
+                bytes[indexes[position] - firstIndex] = (byte) (values[position] + difference);
+            }
+        }
+        return position;
+    }
 
     /** A column in which all devices have one value thus takes one page, which stays in the processor's cache. */
     private void shareEqualPage(int pageIndex) {

@@ -29,25 +29,25 @@ public final class RandomizationUnits {
     }
 
     /** Returns what a device's rank is a hash of: a negative number for a group or a shared home, or else its index. */
-public int getRankKey(int deviceIndex) {
-    return toRankKey(deviceIndex, isGrouped(deviceIndex), homes.getHomeNumber(deviceIndex));
-}
-
-/** Returns {@link #getRankKey} of each device. */
-public int[] getRankKeys(int[] deviceIndexes) {
-    int[] groups = table.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
-    int[] keys = homes.getHomeNumbers(deviceIndexes);
-    for (int i = 0; i < keys.length; i++) {
-        keys[i] = toRankKey(deviceIndexes[i], groups[i] != 0, keys[i]);
+    public int getRankKey(int deviceIndex) {
+        return toRankKey(deviceIndex, isGrouped(deviceIndex), homes.getHomeNumber(deviceIndex));
     }
-    return keys;
-}
 
-private int toRankKey(int deviceIndex, boolean isGrouped, int homeNumber) {
-    return isGrouped
-            ? Integer.MIN_VALUE + getGroupKey(deviceIndex)
-            : -homeNumber | (deviceIndex & ~(-homeNumber >> 31));
-}
+    /** Returns {@link #getRankKey} of each device. */
+    public int[] getRankKeys(int[] deviceIndexes) {
+        int[] groups = table.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
+        int[] keys = homes.getHomeNumbers(deviceIndexes);
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = toRankKey(deviceIndexes[i], groups[i] != 0, keys[i]);
+        }
+        return keys;
+    }
+
+    private int toRankKey(int deviceIndex, boolean isGrouped, int homeNumber) {
+        return isGrouped
+                ? Integer.MIN_VALUE + getGroupKey(deviceIndex)
+                : -homeNumber | (deviceIndex & ~(-homeNumber >> 31));
+    }
 
     public boolean isGrouped(int deviceIndex) {
         return table.getValue(DeviceField.VENDOR_GROUP, deviceIndex) != 0;

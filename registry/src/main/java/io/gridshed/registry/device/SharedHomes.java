@@ -1,8 +1,8 @@
 package io.gridshed.registry.device;
 
-import java.util.Arrays;
 import io.gridshed.registry.format.Bitmaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -17,9 +17,9 @@ public final class SharedHomes {
     public static final int MAX_DEVICE_COUNT = 32;
 
     /** For each device, the position of its home in the array that was asked for. */
-public record Members(int[] positions, int[] deviceIndexes) {}
+    public record Members(int[] positions, int[] deviceIndexes) {}
 
-private final DeviceTable table;
+    private final DeviceTable table;
     private final HomeIndex index;
 
     SharedHomes(DeviceTable table) {
@@ -28,43 +28,43 @@ private final DeviceTable table;
     }
 
     /** Returns a positive number that identifies the device's shared home, or 0 if it is a member of none. */
-public int getHomeNumber(int deviceIndex) {
-    int home = table.getValue(DeviceField.HOME, deviceIndex);
-    return toHomeNumber(home, index.countDevices(home), table.getValue(DeviceField.VENDOR_GROUP, deviceIndex));
-}
-
-/** Returns {@link #getHomeNumber} of each device. */
-public int[] getHomeNumbers(int[] deviceIndexes) {
-    int[] homes = table.getValues(DeviceField.HOME, deviceIndexes);
-    int[] deviceCounts = index.countDevices(homes);
-    int[] groups = table.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
-    for (int i = 0; i < homes.length; i++) {
-        homes[i] = toHomeNumber(homes[i], deviceCounts[i], groups[i]);
+    public int getHomeNumber(int deviceIndex) {
+        int home = table.getValue(DeviceField.HOME, deviceIndex);
+        return toHomeNumber(home, index.countDevices(home), table.getValue(DeviceField.VENDOR_GROUP, deviceIndex));
     }
-    return homes;
-}
 
-private static int toHomeNumber(int home, int deviceCount, int group) {
-    // A branch on the size of a home would be mispredicted.
-    int outOfRangeMask = ((deviceCount - 2) | (MAX_DEVICE_COUNT - deviceCount)) >> 31;
-    return group == 0 ? home & ~outOfRangeMask : 0;
-}
-
-/** Returns the owned members of {@code homeNumbers}, all of which must be positive. */
-public Members listOwnedMembers(int[] homeNumbers) {
-    HomeIndex.HomeMembers listed = index.listDevices(homeNumbers, MAX_DEVICE_COUNT);
-    int[] positions = listed.positions().elements();
-    int[] deviceIndexes = listed.deviceIndexes().toIntArray();
-    int[] groups = table.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
-    int[] ownedFlags = table.getValues(DeviceField.IS_OWNED, deviceIndexes);
-    int count = 0;
-    for (int i = 0; i < deviceIndexes.length; i++) {
-        positions[count] = positions[i];
-        deviceIndexes[count] = deviceIndexes[i];
-        count += groups[i] == 0 && ownedFlags[i] != 0 ? 1 : 0;
+    /** Returns {@link #getHomeNumber} of each device. */
+    public int[] getHomeNumbers(int[] deviceIndexes) {
+        int[] homes = table.getValues(DeviceField.HOME, deviceIndexes);
+        int[] deviceCounts = index.countDevices(homes);
+        int[] groups = table.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
+        for (int i = 0; i < homes.length; i++) {
+            homes[i] = toHomeNumber(homes[i], deviceCounts[i], groups[i]);
+        }
+        return homes;
     }
-    return new Members(Arrays.copyOf(positions, count), Arrays.copyOf(deviceIndexes, count));
-}
+
+    private static int toHomeNumber(int home, int deviceCount, int group) {
+        // A branch on the size of a home would be mispredicted.
+        int outOfRangeMask = ((deviceCount - 2) | (MAX_DEVICE_COUNT - deviceCount)) >> 31;
+        return group == 0 ? home & ~outOfRangeMask : 0;
+    }
+
+    /** Returns the owned members of {@code homeNumbers}, all of which must be positive. */
+    public Members listOwnedMembers(int[] homeNumbers) {
+        HomeIndex.HomeMembers listed = index.listDevices(homeNumbers, MAX_DEVICE_COUNT);
+        int[] positions = listed.positions().elements();
+        int[] deviceIndexes = listed.deviceIndexes().toIntArray();
+        int[] groups = table.getValues(DeviceField.VENDOR_GROUP, deviceIndexes);
+        int[] ownedFlags = table.getValues(DeviceField.IS_OWNED, deviceIndexes);
+        int count = 0;
+        for (int i = 0; i < deviceIndexes.length; i++) {
+            positions[count] = positions[i];
+            deviceIndexes[count] = deviceIndexes[i];
+            count += groups[i] == 0 && ownedFlags[i] != 0 ? 1 : 0;
+        }
+        return new Members(Arrays.copyOf(positions, count), Arrays.copyOf(deviceIndexes, count));
+    }
 
     /** Returns whether the device's {@code home_id} has too many devices to be drawn together. */
     public boolean isInLargeSite(int deviceIndex) {
@@ -93,23 +93,26 @@ public Members listOwnedMembers(int[] homeNumbers) {
     public IntPredicate createMemberFilter(RoaringBitmap devices) {
         var homeNumbers = new BitSet();
         Bitmaps.forEachBatch(devices, batch -> {
-for (int homeNumber : getHomeNumbers(batch)) { homeNumbers.set(homeNumber); } });
+            for (int homeNumber : getHomeNumbers(batch)) {
+                homeNumbers.set(homeNumber);
+            }
+        });
         homeNumbers.clear(0);
         return deviceIndex -> homeNumbers.get(getHomeNumber(deviceIndex));
     }
 
     /** Returns a new bitmap of those {@code devices} that no earlier one shares a home with. */
-public RoaringBitmap keepFirstMembers(RoaringBitmap devices) {
-    var seen = new BitSet();
-    return Bitmaps.filterBatches(devices, batch -> {
-        int[] homeNumbers = getHomeNumbers(batch);
-        int keptCount = 0;
-        for (int i = 0; i < batch.length; i++) {
-            batch[keptCount] = batch[i];
-            keptCount += homeNumbers[i] == 0 || !seen.get(homeNumbers[i]) ? 1 : 0;
-            seen.set(homeNumbers[i]);
-        }
-        return keptCount;
-    });
-}
+    public RoaringBitmap keepFirstMembers(RoaringBitmap devices) {
+        var seen = new BitSet();
+        return Bitmaps.filterBatches(devices, batch -> {
+            int[] homeNumbers = getHomeNumbers(batch);
+            int keptCount = 0;
+            for (int i = 0; i < batch.length; i++) {
+                batch[keptCount] = batch[i];
+                keptCount += homeNumbers[i] == 0 || !seen.get(homeNumbers[i]) ? 1 : 0;
+                seen.set(homeNumbers[i]);
+            }
+            return keptCount;
+        });
+    }
 }

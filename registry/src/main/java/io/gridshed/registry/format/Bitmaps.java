@@ -1,17 +1,17 @@
 package io.gridshed.registry.format;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.roaringbitmap.BatchIterator;
@@ -58,63 +58,63 @@ public final class Bitmaps {
     }
 
     /** Passes the elements to {@code consumer} in ascending order. It may modify an array, but must not keep it. */
-public static void forEachBatch(RoaringBitmap bitmap, Consumer<int[]> consumer) {
-    var batch = new int[Math.min(BATCH_SIZE, bitmap.getCardinality())];
-    for (BatchIterator iterator = bitmap.getBatchIterator(); iterator.hasNext(); ) {
-        int elementCount = iterator.nextBatch(batch);
-        consumer.accept(elementCount == batch.length ? batch : Arrays.copyOf(batch, elementCount));
+    public static void forEachBatch(RoaringBitmap bitmap, Consumer<int[]> consumer) {
+        var batch = new int[Math.min(BATCH_SIZE, bitmap.getCardinality())];
+        for (BatchIterator iterator = bitmap.getBatchIterator(); iterator.hasNext(); ) {
+            int elementCount = iterator.nextBatch(batch);
+            consumer.accept(elementCount == batch.length ? batch : Arrays.copyOf(batch, elementCount));
+        }
     }
-}
 
-/** Returns a new bitmap of the elements that pass {@code filter}. */
-public static RoaringBitmap filterBatches(RoaringBitmap bitmap, BatchFilter filter) {
-    var passed = new BitmapBuilder();
-    forEachBatch(bitmap, batch -> {
-        int passedCount = filter.filterElements(batch);
-        for (int i = 0; i < passedCount; i++) {
-            passed.addElement(batch[i]);
-        }
-    });
-    return passed.buildBitmap();
-}
-
-/** Returns a new bitmap of the elements that pass {@code filter}. */
-public static RoaringBitmap filterBitmap(RoaringBitmap bitmap, IntPredicate filter) {
-    return filterBatches(bitmap, batch -> {
-        int passedCount = 0;
-        for (int element : batch) {
-            if (filter.test(element)) {
-                batch[passedCount++] = element;
+    /** Returns a new bitmap of the elements that pass {@code filter}. */
+    public static RoaringBitmap filterBatches(RoaringBitmap bitmap, BatchFilter filter) {
+        var passed = new BitmapBuilder();
+        forEachBatch(bitmap, batch -> {
+            int passedCount = filter.filterElements(batch);
+            for (int i = 0; i < passedCount; i++) {
+                passed.addElement(batch[i]);
             }
-        }
-        return passedCount;
-    });
-}
+        });
+        return passed.buildBitmap();
+    }
+
+    /** Returns a new bitmap of the elements that pass {@code filter}. */
+    public static RoaringBitmap filterBitmap(RoaringBitmap bitmap, IntPredicate filter) {
+        return filterBatches(bitmap, batch -> {
+            int passedCount = 0;
+            for (int element : batch) {
+                if (filter.test(element)) {
+                    batch[passedCount++] = element;
+                }
+            }
+            return passedCount;
+        });
+    }
 
     /** Groups the elements by {@code computeKey}, in ascending order of the keys. */
-public static Map<Long, RoaringBitmap> groupBitmap(RoaringBitmap bitmap, IntToLongFunction computeKey) {
-    return groupBatches(bitmap, batch -> {
-        var keys = new long[batch.length];
-        Arrays.setAll(keys, i -> computeKey.applyAsLong(batch[i]));
-        return keys;
-    });
-}
+    public static Map<Long, RoaringBitmap> groupBitmap(RoaringBitmap bitmap, IntToLongFunction computeKey) {
+        return groupBatches(bitmap, batch -> {
+            var keys = new long[batch.length];
+            Arrays.setAll(keys, i -> computeKey.applyAsLong(batch[i]));
+            return keys;
+        });
+    }
 
-/** As {@link #groupBitmap}, with a function that returns the key of each element of a batch. */
-public static Map<Long, RoaringBitmap> groupBatches(RoaringBitmap bitmap, Function<int[], long[]> computeKeys) {
-    Long2ObjectMap<BitmapBuilder> builders = new Long2ObjectOpenHashMap<>();
-    forEachBatch(bitmap, batch -> {
-        long[] keys = computeKeys.apply(batch);
-        BitmapBuilder builder = null;
-        for (int i = 0; i < batch.length; i++) {
-            if (builder == null || keys[i] != keys[i - 1]) {
-                builder = builders.computeIfAbsent(keys[i], (long _) -> new BitmapBuilder());
+    /** As {@link #groupBitmap}, with a function that returns the key of each element of a batch. */
+    public static Map<Long, RoaringBitmap> groupBatches(RoaringBitmap bitmap, Function<int[], long[]> computeKeys) {
+        Long2ObjectMap<BitmapBuilder> builders = new Long2ObjectOpenHashMap<>();
+        forEachBatch(bitmap, batch -> {
+            long[] keys = computeKeys.apply(batch);
+            BitmapBuilder builder = null;
+            for (int i = 0; i < batch.length; i++) {
+                if (builder == null || keys[i] != keys[i - 1]) {
+                    builder = builders.computeIfAbsent(keys[i], (long _) -> new BitmapBuilder());
+                }
+                builder.addElement(batch[i]);
             }
-            builder.addElement(batch[i]);
-        }
-    });
-    var groups = new TreeMap<Long, RoaringBitmap>();
-builders.forEach((key, builder) -> groups.put(key, builder.buildBitmap()));
-return groups;
-}
+        });
+        var groups = new TreeMap<Long, RoaringBitmap>();
+        builders.forEach((key, builder) -> groups.put(key, builder.buildBitmap()));
+        return groups;
+    }
 }
