@@ -39,10 +39,17 @@ public final class Archiver {
     private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
+    
+    /** A follower learns of the archive's progress only by reading it, so it reads this often while its entries wait for room. */
+    private static final Duration PACING_REFRESH_INTERVAL = Duration.ofMillis(250);
+
     private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(10);
 
     /** With this lag, the leader may be unable to reach the archive, so a follower writes. */
     private static final Duration FOLLOWER_WRITE_LAG = Duration.ofSeconds(4);
+
+    /** A follower grants the leader's write the time that it takes at this rate, since a second writer would slow it further. */
+    private static final long MIN_WRITE_BYTES_PER_SECOND = 512 << 10;
 
     private static final int RECORD_BYTES = 4 << 20;
 
@@ -56,6 +63,7 @@ public final class Archiver {
     private final Environment environment;
     private final SnapshotUploader uploader;
     private final RecordScrubber scrubber;
+ private final AppendPacer pacer;
 
     /** Guards the fields below, except for reads of the volatile ones. */
     private final Lock lock = new ReentrantLock();
@@ -102,6 +110,11 @@ public final class Archiver {
         tail = stateMachine.getTail();
         uploader = new SnapshotUploader(archive);
         scrubber = new RecordScrubber(archive, environment.ticker());
+        pacer = new AppendPacer(log, tail, environment.limits().bufferBytes());
+    }
+
+    public AppendPacer getPacer() {
+        return pacer;
     }
 
     public Finding getFinding() {
@@ -143,9 +156,7 @@ public final class Archiver {
         try {
             Finding current = finding;
             while (true) {
-                if (isEndStale
-                        || hasElapsed(endReadNanos, REFRESH_INTERVAL)
-                        || hasElapsed(lastListingNanos, REFRESH_INTERVAL)) {
+                if (isEndStale || hasElapsed(endReadNanos, REFRESH_INTERVAL) || hasElapsed(lastListingNanos, getListingInterval())) {
                     current = refreshEnd();
                 }
                 boolean shouldWrite = current.state() == ArchiverState.CURRENT
@@ -169,7 +180,7 @@ public final class Archiver {
 
     /** Returns whether {@link #archiveEntries} should be called again without a delay. */
     public boolean hasBacklog() {
-        return tail.getBufferBytes() >= RECORD_BYTES;
+        return tail.getBufferBytes() >= RECORD_BYTES || pacer.hasWaitingEntries();
     }
 
     /** Uploads the present state, commits it unless another node has committed a snapshot meanwhile, and deletes obsolete objects. */
@@ -256,7 +267,18 @@ public final class Archiver {
     private boolean isRecordDue() {
         return log.getStatus().isLeader()
                 ? (tail.getArchivedIndex() < tail.getLastEntryIndex() || hasElapsed(endChangeNanos, HEARTBEAT_INTERVAL))
-                : tail.measureLag().compareTo(FOLLOWER_WRITE_LAG) >= 0;
+                : (tail.measureLag().compareTo(FOLLOWER_WRITE_LAG) >= 0 && !isOtherWriterActive());
+    }
+
+    /** A lag alone may be that of a slow archive, to which the leader writes as fast as it can. */
+    private boolean isOtherWriterActive() {
+        long writeMillis = 1000 * Math.min(RECORD_BYTES, tail.getBufferBytes()) / MIN_WRITE_BYTES_PER_SECOND;
+        return !end.head().getWriter().equals(environment.nodeId())
+                && tail.measureStall().compareTo(FOLLOWER_WRITE_LAG.plusMillis(writeMillis)) < 0;
+    }
+
+    private Duration getListingInterval() {
+        return pacer.hasWaitingEntries() && !log.getStatus().isLeader() ? PACING_REFRESH_INTERVAL : REFRESH_INTERVAL;
     }
 
     private boolean appendEntries() throws IOException {

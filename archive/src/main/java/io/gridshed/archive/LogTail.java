@@ -1,5 +1,7 @@
 package io.gridshed.archive;
 
+import com.google.common.collect.Comparators;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
@@ -49,6 +51,11 @@ final class LogTail {
     /** When the oldest unarchived entry was applied, or its snapshot restored. */
     private long unarchivedSinceNanos;
 
+    /** When {@link #archivedIndex} last rose. */
+    private long progressNanos;
+
+    private double archivedBytesPerSecond;
+
     /** How a position in the archive relates to this replica's history. */
     enum Comparison {
         /** The buffer has every later entry. */
@@ -66,6 +73,7 @@ final class LogTail {
     LogTail(long maxBufferBytes, Ticker ticker) {
         this.maxBufferBytes = maxBufferBytes;
         this.ticker = ticker;
+ progressNanos = ticker.read();
         knownPositions.add(bufferStart);
     }
 
@@ -140,9 +148,16 @@ final class LogTail {
 
     /** Frees what precedes {@code archived}, which must be a position of this replica's history. */
     synchronized void markArchived(EntryPosition archived) {
+        boolean hasProgressed = archived.getIndex() > archivedIndex;
+        long elapsedNanos = measureStall().toNanos();
+        long previousBytes = bufferBytes;
         archivedIndex = archived.getIndex();
         while (!buffer.isEmpty() && buffer.getFirst().position().getIndex() <= archivedIndex) {
             removeOldestEntry();
+        }
+        if (hasProgressed) {
+            archivedBytesPerSecond = 1e9 * (double) (previousBytes - bufferBytes) / (double) Math.max(1, elapsedNanos);
+            progressNanos = ticker.read();
         }
         if (bufferStart.getIndex() <= archivedIndex) {
             knownPositions.clear();
@@ -190,6 +205,16 @@ final class LogTail {
 
     synchronized Duration measureLag() {
         return lastEntryIndex <= archivedIndex ? Duration.ZERO : Duration.ofNanos(ticker.read() - unarchivedSinceNanos);
+    }
+
+    /** Returns for how long unarchived entries have waited without the archive confirming any. */
+    synchronized Duration measureStall() {
+        return Comparators.min(measureLag(), Duration.ofNanos(ticker.read() - progressNanos));
+    }
+
+    /** Returns the rate at which the archive confirmed the last entries. It is a lower bound if those were few. */
+    synchronized double getArchivedBytesPerSecond() {
+        return archivedBytesPerSecond;
     }
 
     synchronized TailSnapshot captureSnapshot() {

@@ -120,9 +120,13 @@ final class TestReplica {
                         log.appendEntry((prefix + number).getBytes(UTF_8)).join());
     }
 
+    void advanceTime(Duration elapsed) {
+        nowNanos.addAndGet(elapsed.toNanos());
+    }
+
     /** Lets {@code elapsed} pass, and does what is due. */
     ArchiverState runArchiver(Duration elapsed) throws IOException {
-        nowNanos.addAndGet(elapsed.toNanos());
+ advanceTime(elapsed);
         archiver.archiveEntries(0, /* isProbe= */ false);
         if (archiver.isSnapshotDue()) {
             archiver.archiveSnapshot();

@@ -1,5 +1,7 @@
 package io.gridshed.cell;
 
+import io.gridshed.cell.readings.ReadingsArchiveRules;
+
 import com.google.common.io.Closer;
 import io.gridshed.cell.control.CellConnectorService;
 import io.gridshed.cell.control.CellControl;
@@ -9,7 +11,7 @@ import io.gridshed.cell.control.EquipmentReleases;
 import io.gridshed.cell.dispatch.RoundScheduler;
 import io.gridshed.cell.observation.CellQueryExecutor;
 import io.gridshed.cell.readings.CellReadings;
-import io.gridshed.cell.readings.GatedReadings;
+
 import io.gridshed.cell.readings.UploadRelay;
 import io.gridshed.cell.results.CellResults;
 import io.gridshed.cell.results.ResultStore;
@@ -87,7 +89,7 @@ public final class CellNode {
                     resultStore,
                     adapters.openReadingsStorage(context, control.getLog())
                             .withArchive(
-                                    context, new ArchivedLog.Rules(GatedReadings::isGatedEntry, control.getLog())));
+                                    context, ReadingsArchiveRules.createRules(control.getLog())));
             closer.register(readings::close);
             control.addDependentLog(readings.getLog());
             // Only this log's leader computes the results that the center requests.

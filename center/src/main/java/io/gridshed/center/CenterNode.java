@@ -1,5 +1,7 @@
 package io.gridshed.center;
 
+import io.gridshed.center.log.CenterPacing;
+
 import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.devices.CustomerService;
@@ -84,7 +86,7 @@ public final class CenterNode {
                 context,
                 LogKind.CENTER,
                 stateMachine,
-                new ArchivedLog.Rules(_ -> stateMachine.readState(CenterState::wasLastEntryGated), null),
+                new ArchivedLog.Rules(_ -> stateMachine.readState(CenterState::wasLastEntryGated), CenterPacing::getPacing, null),
                 recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
         var links = new CellLinks(context, settings.quoteTimeout());

@@ -19,7 +19,7 @@ public interface ReplicatedLog extends AutoCloseable {
     /**
      * Appends {@code entry}, through the leader if this node is not the leader, and through a leader change if one
      * happens. One call applies the entry at most once. Concurrent calls may be applied in any order. The caller must
-     * not modify {@code entry} afterwards.
+     * not modify {@code entry} afterwards. A log with an archive delays bulk data while that is behind.
      *
      * @return a future that completes once the entry is durable on a majority and applied <em>on this node</em>. It
      *     fails with {@link LogUnavailableException} if the entry will never be applied, and with
@@ -79,6 +79,11 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     default CompletableFuture<Long> awaitArchived(ArchiveScope scope) {
         return CompletableFuture.completedFuture(0L);
+    }
+
+    /** Returns whether the archive works, but so slowly that a producer of many entries should wait. */
+    default boolean isArchiveBehind() {
+        return false;
     }
 
     /** Returns whether the archive proves that this log was rolled back, or was replaced by a restored one. */

@@ -50,7 +50,7 @@ public final class CellResults implements AutoCloseable {
         var reader =
                 new VersionReader(store, source, premises, control.getState().getRegistry());
         var results = new CellResults(
-                publisher, new ResultService(control, log, reader, publisher), context.createTaskRunner());
+                publisher, new ResultService(control, log, reader, publisher, context), context.createTaskRunner());
         var scheduler = new VersionScheduler(settings, control, source, premises, store, publisher, results.tasks);
         results.tasks.repeatTask(VersionScheduler.TASK_NAME, SCHEDULING_INTERVAL, scheduler::publishDueVersions);
         return results;

@@ -23,7 +23,7 @@ final class PartWriter {
     private static final int FULL_ENTRY_BYTES = 32 << 10;
 
     private final long attemptId;
-    private final List<ByteString> previousRoots;
+    private final PageComparison previous;
     private final Function<AddParts, CompletableFuture<?>> appendParts;
     private final Deque<AddParts> unsentEntries = new ArrayDeque<>();
     private final Deque<CompletableFuture<?>> appends = new ArrayDeque<>();
@@ -32,19 +32,28 @@ final class PartWriter {
     private int partCount;
     private boolean isChanged;
 
-    /** @param previousRoots the roots of the previous version's parts, if there is one */
-    PartWriter(long attemptId, List<ByteString> previousRoots, Function<AddParts, CompletableFuture<?>> appendParts) {
+    /** Compares a page with the same one of the previous version, if there is one. */
+    @FunctionalInterface
+    interface PageComparison {
+        boolean isUnchanged(int pageIndex, ByteString root, ByteString content);
+    }
+
+    PartWriter(long attemptId, PageComparison previous, Function<AddParts, CompletableFuture<?>> appendParts) {
         this.attemptId = attemptId;
-        this.previousRoots = previousRoots;
+        this.previous = previous;
         this.appendParts = appendParts;
     }
 
     void addPage(ByteString root, ByteString content) {
-        isChanged |= partCount >= previousRoots.size() || !root.equals(previousRoots.get(partCount));
+        isChanged = isChanged || !previous.isUnchanged(partCount, root, content);
         addPart(AddPart.newBuilder().setRoot(root).setContent(content));
         if (isChanged) {
             sendEntries();
         }
+    }
+
+    boolean hasChangedPage() {
+        return isChanged;
     }
 
     /** Adds {@code controlSums} after the last page, waits until all parts are committed, and returns their number. */

@@ -1,5 +1,8 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.settlement.results.FinalReleases;
+import io.gridshed.settlement.results.Manifest;
+
 import com.github.luben.zstd.ZstdException;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
@@ -38,6 +41,14 @@ record PublishedVersion(
                         decodePart(pageIndex, ResultEncoding::decompressBytes),
                         getManifest().formatVersion())
                 : List.of();
+    }
+
+    /** Returns whether a page of the present format, with {@code root} and {@code content}, changes nothing in this version. */
+    boolean isUnchanged(int pageIndex, ByteString root, ByteString content) {
+        return pageIndex < getManifest().pageCount()
+                && (root.equals(stored.getPartRoots(pageIndex))
+                        || FinalReleases.isUnchanged(
+                                readRows(pageIndex), RowCodec.decodeRows(ResultEncoding.decompressBytes(content), Manifest.FORMAT_VERSION)));
     }
 
     List<ControlSums> readControlSums() {

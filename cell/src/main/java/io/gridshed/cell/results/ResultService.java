@@ -1,5 +1,7 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.node.NodeContext;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.gridshed.cell.control.ControlPlane;
@@ -41,8 +43,13 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     private final ReplicatedLog log;
     private final VersionReader reader;
     private final VersionPublisher publisher;
+    private final SharedRequests<SignedDocument> versionRequests;
+    private final SharedRequests<CompressedJson> viewRequests;
 
-    ResultService(ControlPlane control, ReplicatedLog log, VersionReader reader, VersionPublisher publisher) {
+    ResultService(ControlPlane control, ReplicatedLog log, VersionReader reader, VersionPublisher publisher, NodeContext context) {
+        versionRequests = new SharedRequests<>(context, publisher.getProgress(), request -> publisher.publishVersion(request).signed().toProto());
+        viewRequests = new SharedRequests<>(context, publisher.getProgress(),
+                request -> compressResponse(publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
         this.control = control;
         this.log = log;
         this.reader = reader;
@@ -51,15 +58,12 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
 
     @Override
     public void requestVersion(VersionRequest request, StreamObserver<SignedDocument> response) {
-        answerCall(response, () -> publisher.publishVersion(request).signed().toProto());
+        answerCall(response, () -> versionRequests.awaitAnswer(request));
     }
 
     @Override
     public void computeView(VersionRequest request, StreamObserver<CompressedJson> response) {
-        answerCall(
-                response,
-                () -> compressResponse(
-                        publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
+        answerCall(response, () -> viewRequests.awaitAnswer(request));
     }
 
     @Override

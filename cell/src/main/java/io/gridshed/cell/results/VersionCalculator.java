@@ -181,11 +181,16 @@ final class VersionCalculator implements AutoCloseable {
 
     /** @param pageConsumer receives the pages in order, on the calling thread */
     ComputedVersion computeVersion(
-            PageSharing.Inputs inputs, List<? extends PageSource> peers, Consumer<ComputedVersion.Page> pageConsumer) {
-        try (var computation = new VersionComputation(inputs.createPages(), workers, peers)) {
-            do {
-                runtime.runComputation(computation::takePages).forEach(pageConsumer);
-            } while (computation.hasMorePages());
+            PageSharing.Inputs inputs, List<? extends PageSource> peers, ComputationProgress progress, Consumer<ComputedVersion.Page> pageConsumer) {
+        LocalPages pages = inputs.createPages();
+        progress.startComputation(inputs.cut().event().getEventId(), pages.countPages());
+        try (var computation = new VersionComputation(pages, workers, peers)) {
+            runtime.runComputation(() -> computation.sumControls(progress::countSummedPage));
+            for (int pageIndex = 0; pageIndex < pages.countPages(); pageIndex++) {
+                ComputedVersion.Page page = runtime.runComputation(computation::takePage);
+                progress.countComputedPage();
+                pageConsumer.accept(page);
+            }
             return computation.getVersion();
         }
     }

@@ -1,5 +1,8 @@
 package io.gridshed.cell.results;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.function.IntConsumer;
+
 import com.google.common.hash.HashCode;
 import io.gridshed.cell.results.ComputedVersion.Page;
 import io.gridshed.settlement.results.ResultSummary;
@@ -10,7 +13,7 @@ import java.util.concurrent.ForkJoinPool;
 
 /** Computes one version on a pool of threads and on peers, and hands its pages to one caller in order while later ones are computed. */
 final class VersionComputation implements AutoCloseable {
-    private static final int PAGES_PER_CALL = 8;
+    
 
     private final LocalPages local;
     private final ForkJoinPool workers;
@@ -28,24 +31,30 @@ final class VersionComputation implements AutoCloseable {
         rowPass = new PagePass<>(local.countPages(), (source, pageIndex) -> source.computePage(pageIndex, controlSums));
     }
 
-    boolean hasMorePages() {
-        return pageRoots.size() < local.countPages();
+    /**
+     * Runs the first pass, since every row depends on the sums of all controls, and starts the second. Returns those sums.
+     *
+     * @param pageListener runs after each page
+     */
+    @CanIgnoreReturnValue
+    List<ControlSums> sumControls(Runnable pageListener) {
+        try (var pass = new PagePass<>(local.countPages(), PageSource::sumControls)) {
+            pass.startPass(local, workers, peers);
+            for (int pageIndex = 0; pageIndex < local.countPages(); pageIndex++) {
+                controlSums = ControlSums.mergeSums(controlSums, pass.takeResult(pageIndex));
+                pageListener.run();
+            }
+        }
+        rowPass.startPass(local, workers, peers);
+        return controlSums;
     }
 
-    /** Waits for the next few pages. The first call starts the computation. */
-    List<Page> takePages() {
-        if (pageRoots.isEmpty()) {
-            sumControls();
-            rowPass.startPass(local, workers, peers);
-        }
-        List<Page> pages = new ArrayList<>();
-        while (pages.size() < PAGES_PER_CALL && hasMorePages()) {
-            Page page = rowPass.takeResult(pageRoots.size());
-            pages.add(page);
-            pageRoots.add(page.root());
-            summary.addSummary(page.summary());
-        }
-        return pages;
+    /** Waits for the next page. */
+    Page takePage() {
+        Page page = rowPass.takeResult(pageRoots.size());
+        pageRoots.add(page.root());
+        summary.addSummary(page.summary());
+        return page;
     }
 
     /** Call it after the last page. */
@@ -59,13 +68,5 @@ final class VersionComputation implements AutoCloseable {
         rowPass.close();
     }
 
-    /** Every row depends on the sums of all controls, so those take a whole pass first. */
-    private void sumControls() {
-        try (var pass = new PagePass<>(local.countPages(), PageSource::sumControls)) {
-            pass.startPass(local, workers, peers);
-            for (int pageIndex = 0; pageIndex < local.countPages(); pageIndex++) {
-                controlSums = ControlSums.mergeSums(controlSums, pass.takeResult(pageIndex));
-            }
-        }
-    }
+    
 }

@@ -73,7 +73,8 @@ final class VersionPublisher implements AutoCloseable {
     private final PremisesSource premises;
     private final ReplicatedLog log;
     private final ResultStore store;
-    private final ReentrantLock attemptLock = new ReentrantLock(true);
+    private final ComputationProgress progress = new ComputationProgress();
+ private final ReentrantLock attemptLock = new ReentrantLock(true);
 
     VersionPublisher(
             NodeContext context,
@@ -94,6 +95,10 @@ final class VersionPublisher implements AutoCloseable {
         this.premises = premises;
         this.log = log;
         this.store = store;
+    }
+
+    ComputationProgress getProgress() {
+        return progress;
     }
 
     /** Returns whether this node may publish. Two publishers would be safe, but would discard each other's attempts. */
@@ -121,7 +126,7 @@ final class VersionPublisher implements AutoCloseable {
 
     /**
      * Returns a version that includes everything committed before the call. That is the newest existing version if its
-     * rows, parameters and stage would be the same.
+     * rows, parameters and stage would be the same, apart from {@link FinalReleases}.
      *
      * @throws io.grpc.StatusRuntimeException if the event is unknown or running, or another node has to publish
      */
@@ -204,7 +209,7 @@ final class VersionPublisher implements AutoCloseable {
     private ComputedVersion computeVersion(
             VersionCalculator.ControlCut cut, StoredReadings readings, Consumer<ComputedVersion.Page> pageConsumer) {
         PageSharing.Inputs inputs = createInputs(cut, readings);
-        return calculator.computeVersion(inputs, sharing.listPeers(inputs), pageConsumer);
+        return calculator.computeVersion(inputs, sharing.listPeers(inputs), progress, pageConsumer);
     }
 
     private PageSharing.Inputs createInputs(VersionCalculator.ControlCut cut, StoredReadings readings) {
@@ -292,16 +297,17 @@ final class VersionPublisher implements AutoCloseable {
         VerificationParameters parameters = readings.parameters();
         var parts = new PartWriter(
                 attemptId,
-                previous == null ? List.of() : previous.stored().getPartRootsList(),
-                entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry)));
+                previous == null ? (_, _, _) -> false : previous::isUnchanged,
+                entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry)).thenRun(() -> progress.countStoredParts(entry.getPartsCount())));
         ComputedVersion content = computeVersion(
                 cut,
                 readings,
                 page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
-        String rowsRoot = content.computeRowsRoot();
+        
         if (previous != null
                 && stage != ResultStage.FINAL
-                && previous.getManifest().rowsRoot().equals(rowsRoot)
+                && !parts.hasChangedPage()
+ && previous.getManifest().pageCount() == content.pageRoots().size()
                 && previous.getManifest().parameters().equals(parameters)) {
             return previous.published();
         }
@@ -319,8 +325,7 @@ final class VersionPublisher implements AutoCloseable {
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
                 new RegionalManifest.Cut(cut.controlIndex(), attemptId),
                 parameters,
-                content.pageRoots().size(),
-                rowsRoot,
+                content.pageRoots().size(), content.computeRowsRoot(),
                 content.summary().computeTotals(),
                 content.summary().summarizeStrata(content.controlSums()),
                 content.summary().summarizeIntervals(),

@@ -315,7 +315,7 @@ final class AgingSites implements AutoCloseable {
                 calculator.createParameters(
                         cut, SettlementMethod.parseName("control_group"), emptySource.getIntervalSeconds(), List.of()));
         checkState(calculator
-                        .computeVersion(calculator.createInputs(cut, readings, null), List.of(), _ -> {})
+                        .computeVersion(calculator.createInputs(cut, readings, null), List.of(), new ComputationProgress(), _ -> {})
                         .summary()
                         .computeTotals()
                         .treatedCount()

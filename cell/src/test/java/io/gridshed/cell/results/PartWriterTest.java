@@ -20,7 +20,7 @@ class PartWriterTest {
         List<AddPart> appended = new ArrayList<>();
         var writer = new PartWriter(
                 7,
-                List.of(OLD_ROOT, OLD_ROOT, OLD_ROOT),
+                (_, root, _) -> root.equals(OLD_ROOT),
                 parts -> CompletableFuture.completedFuture(appended.addAll(parts.getPartsList())));
 
         writer.addPage(OLD_ROOT, FULL_PAGE);
@@ -36,7 +36,7 @@ class PartWriterTest {
     @Test
     void failsIfAnEarlierAppendHasFailed() {
         var writer = new PartWriter(
-                7, List.of(), _ -> CompletableFuture.failedFuture(new IllegalStateException("rejected")));
+                7, (_, _, _) -> false, _ -> CompletableFuture.failedFuture(new IllegalStateException("rejected")));
         writer.addPage(NEW_ROOT, FULL_PAGE);
 
         assertThatThrownBy(() -> writer.commitParts(List.of())).hasRootCauseMessage("rejected");

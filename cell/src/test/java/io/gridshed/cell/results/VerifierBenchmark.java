@@ -106,13 +106,11 @@ final class VerifierBenchmark {
             for (int run = 1; run <= 3; run++) {
                 long startCpuNanos = system.getProcessCpuTime();
                 Stopwatch stopwatch = Stopwatch.createStarted();
-                var computation =
-                        new VersionComputation(new LocalPages(participants, readings, null), workers, List.of());
+                var computation = new VersionComputation(new LocalPages(participants, readings, null), workers, List.of());
+                computation.sumControls(() -> {});
                 long contentBytes = 0;
-                while (computation.hasMorePages()) {
-                    contentBytes += computation.takePages().stream()
-                            .mapToLong(page -> page.content().size())
-                            .sum();
+                for (int pageIndex = 0; pageIndex < participants.countPages(); pageIndex++) {
+                    contentBytes += computation.takePage().content().size();
                 }
                 ComputedVersion version = computation.getVersion();
                 ResultTotals totals = version.summary().computeTotals();

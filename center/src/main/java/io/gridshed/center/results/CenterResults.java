@@ -151,7 +151,7 @@ public final class CenterResults implements AutoCloseable {
         return runAuditedRequest(
                 request,
                 List.of(eventId, body),
-                () -> collector.requestVersion(VersionRequests.createRequest(body, eventId, request.getPrincipal())));
+                () -> collector.requestVersion(VersionRequests.createRequest(body, request)));
     }
 
     private void auditRegionalRequest(Request request, ResultRequest body, Supplier<?> requestVersion) {
@@ -210,7 +210,7 @@ public final class CenterResults implements AutoCloseable {
                                     + " would adjust its payments. Compare the method's view with the settlement, then confirm the change (--confirm, or confirm=true).")
                             .formatted(body.method(), eventId));
         }
-        VersionRequest change = VersionRequests.createMethodChange(body, eventId, request.getPrincipal());
+        VersionRequest change = VersionRequests.createMethodChange(body, request);
         boolean isAccepted = audit.recordRequest(
                 Caller.fromRequest(request),
                 VersionLog.METHOD_CHANGE_ACTION,

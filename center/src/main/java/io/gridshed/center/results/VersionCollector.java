@@ -1,5 +1,8 @@
 package io.gridshed.center.results;
 
+import java.util.ArrayDeque;
+import com.google.common.collect.Collections2;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.center.requests.RequestRunner;
@@ -80,6 +83,10 @@ final class VersionCollector {
                 versions.getRegions(request.getEventId()),
                 region -> List.of(regionClients.apply(region).requestVersion(request)),
                 failures);
+        Queue<Status> running = new ArrayDeque<>(Collections2.filter(failures, status -> status.getCode() == CellResultsClient.IN_PROGRESS));
+        if (!running.isEmpty()) {
+            throw ProblemType.IN_PROGRESS.createException(describeFailures(running));
+        }
         if (answers.isEmpty()) {
             throw reportFailures(failures);
         }

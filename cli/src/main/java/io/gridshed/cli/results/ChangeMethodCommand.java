@@ -36,7 +36,7 @@ final class ChangeMethodCommand extends OperatorCommand {
 
     @Override
     protected int runCommand(OperatorClient operatorClient) throws IOException {
-        var client = new ResultsClient(operatorClient);
+        var client = new ResultsClient(operatorClient, getErr()::println);
         SettlementMethod method = methodOptions.resolveMethod(client, eventId);
         var request = new MethodChangeRequest(method.toString(), reason, isConfirmed);
         getErr().println("Computing event " + eventId + " under " + method + "...");

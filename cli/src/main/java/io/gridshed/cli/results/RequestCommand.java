@@ -46,7 +46,7 @@ final class RequestCommand extends OperatorCommand {
     protected int runCommand(OperatorClient client) throws IOException {
 
         getErr().println("Verifying event " + eventId + "...");
-        ResultVersion version = requestVersion(new ResultsClient(client));
+        ResultVersion version = requestVersion(new ResultsClient(client, getErr()::println));
         printResult(version, out -> ShowCommand.printVersion(out, version));
         if (version.staleRegions() != null) {
             getErr().println("NOT RECOMPUTED: regions=" + version.staleRegions() + " keep their earlier version.");

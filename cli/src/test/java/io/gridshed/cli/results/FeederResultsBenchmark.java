@@ -1,5 +1,10 @@
 package io.gridshed.cli.results;
 
+import io.gridshed.server.archive.ArchivedLog;
+import java.util.function.Function;
+import io.gridshed.cell.readings.ReadingsArchiveRules;
+import java.io.UncheckedIOException;
+
 import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static org.awaitility.Awaitility.await;
@@ -135,7 +140,7 @@ final class FeederResultsBenchmark {
                     centerChains.add(new ResultVersionChains());
                     logs.add(startCenterNode(context, centerChains.getLast(), closer));
                 } else {
-                    logs.add(startVoter(context, region, closer).log());
+                    logs.add(startVoter(context, region, /* isArchived= */ false, closer).log());
                 }
             }
             logs.forEach(log -> log.awaitReady().join());
@@ -178,15 +183,21 @@ final class FeederResultsBenchmark {
 
     private static ReplicatedLog startCenterNode(NodeContext context, ResultVersionChains chains, Closer closer)
             throws IOException {
-        ReplicatedLog log = startLog(context, LogKind.CENTER, new ChainsStateMachine(chains), closer);
+        ReplicatedLog log = startLog(context, LogKind.CENTER, new ChainsStateMachine(chains));
+ closer.register(log::close);
         closer.register(
                 CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _, _, _) -> true)::close);
         return log;
     }
 
-    static Voter startVoter(NodeContext context, FeederRegion region, Closer closer) throws IOException {
+    static Voter startVoter(NodeContext context, FeederRegion region, boolean isArchived, Closer closer) throws IOException {
         ResultStore store = ResultStore.openStore(context);
-        ReplicatedLog log = startLog(context, LogKind.READINGS, new ResultsOnlyStateMachine(store), closer);
+        var stateMachine = new ResultsOnlyStateMachine(store);
+        Function<StateMachine, ReplicatedLog> startReplica = applier -> startLog(context, LogKind.READINGS, applier);
+        ReplicatedLog log = isArchived
+                ? ArchivedLog.startLog(context, LogKind.READINGS, stateMachine, ReadingsArchiveRules.createRules(null), startReplica)
+                : startReplica.apply(stateMachine);
+        closer.register(log::close);
         CellResults results = CellResults.startResults(context, region, region, /* premises= */ null, log, store);
         closer.register(results::close);
         RpcServer server = RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()));
@@ -195,13 +206,14 @@ final class FeederResultsBenchmark {
     }
 
     /** Starts a log whose indexes follow those of the stored readings. */
-    private static ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine, Closer closer)
-            throws IOException {
+    private static ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
         LogOptions options =
                 kind.getOptions(context.config(), context.node(), context.secrets(), context.dataDirectory());
-        OfflineReplicas.restoreGroup(options, 1, FeederRegion.READINGS_INDEX, stateMachine.captureSnapshot());
-        ReplicatedLog log = RaftLog.startLog(options, stateMachine);
-        closer.register(log::close);
-        return log;
+        try {
+            OfflineReplicas.restoreGroup(options, 1, FeederRegion.READINGS_INDEX, stateMachine.captureSnapshot());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return RaftLog.startLog(options, stateMachine);
     }
 }

@@ -480,4 +480,26 @@ class ResultVersionsTest {
                 .map(row -> row.get("device_id") + " " + row.get("causes") + " " + row.get("difference_wh"))
                 .toList();
     }
+
+
+    @Test
+    void makesNoVersionWhenOnlyTheEndOfACancelsRampHasPassed() throws IOException {
+ startCluster("north");
+ north.startEvent("E1", Duration.ofHours(2), 0, SimulatedRegion.TREATED);
+        north.advanceTime(Duration.ofMinutes(70));
+        north.cancelEvent("E1", Duration.ofSeconds(30));
+        north.addReadings(ResultCluster.createReadings());
+        north.advanceTime(Duration.ofSeconds(29));
+        ResultVersion first = cluster.client.requestVersion("E1");
+
+        north.advanceTime(Duration.ofSeconds(2));
+        assertThat(cluster.client.requestVersion("E1").event().hash()).isEqualTo(first.event().hash());
+
+        north.addReadings(List.of(new SimulatedRegion.Reading(SimulatedRegion.TREATED.getFirst(), 0, 1, SimulatedRegion.Kind.CORRECTION)));
+        ResultVersion corrected = cluster.client.requestVersion("E1");
+        assertThat(corrected.event().manifest().version()).isEqualTo(2);
+        cluster.client.forEachTreatedRow(first, (_, row) -> assertThat(row.participant().commands()).doesNotContain("release"));
+        cluster.client.forEachTreatedRow(corrected, (_, row) -> assertThat(row.participant().commands()).contains("release:cancel"));
+    }
+
 }

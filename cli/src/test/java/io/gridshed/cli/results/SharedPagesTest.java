@@ -42,7 +42,7 @@ class SharedPagesTest {
                 NodeContext context = NodeContext.openContext(cluster, node.id());
                 closer.register(context::close);
                 contexts.add(context);
-                voters.add(FeederResultsBenchmark.startVoter(context, region, closer));
+                voters.add(FeederResultsBenchmark.startVoter(context, region, /* isArchived= */ false, closer));
             }
             voters.forEach(voter -> voter.log().awaitReady().join());
             CellResultsClient client = CellResultsClient.connectToRegion(contexts.getFirst(), "north");

@@ -199,9 +199,12 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     }
 
     void cancelEvent(String eventId) {
+        cancelEvent(eventId, Duration.ZERO);
+    }
+
+    void cancelEvent(String eventId, Duration ramp) {
         applyEntry(entry -> entry.setEventSpec(state.findEvent(eventId).orElseThrow().getSpec().toBuilder()
-                .setRevision(2)
-                .setIsCancelled(true)));
+                .setRevision(2).setCancelRampMillis(ramp.toMillis()).setIsCancelled(true)));
     }
 
     /** Treats the present state as a backup that was taken now. {@link #finishRebuild} completes its restore. */

@@ -17,7 +17,8 @@ public enum ProblemType {
     INTERNAL_ERROR(500, "Internal error"),
     UNAVAILABLE(503, "The service is unavailable"),
     PENDING(503, "The change is committed, but not yet in effect in every region"),
-    OUTCOME_UNKNOWN(504, "The outcome of the request is unknown"),
+    IN_PROGRESS(503, "The computation continues. Repeat the request with the same idempotency key"),
+ OUTCOME_UNKNOWN(504, "The outcome of the request is unknown"),
     CENTER_ROLLED_BACK(504, "The outcome of the request is unknown until the center is restored");
 
     private final int statusCode;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param attemptTimeout how long one node has to send the response's headers before the next node is tried, and how
  *     long it may then send nothing
  * @param hedgeDelay after this time without an answer the next node gets the request too; null for never
+ * @param preferredWait after this time a long computation answers with its progress; null for never
  */
 public record ApiRequest(
         String method,
@@ -34,8 +35,9 @@ public record ApiRequest(
         ByteSource body,
         @Nullable String idempotencyKey,
         Duration attemptTimeout,
-        @Nullable Duration hedgeDelay) {
-    public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+        @Nullable Duration hedgeDelay, @Nullable Duration preferredWait) {
+ public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+ public static final String PREFER_HEADER = "Prefer";
 
     private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(1);
     private static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(25);
@@ -53,7 +55,7 @@ public record ApiRequest(
                     .replace("+", "%20");
             target = target.replaceFirst("\\{\\w*}", Matcher.quoteReplacement(segment));
         }
-        return new ApiRequest(method, target, MediaTypes.JSON, ByteSource.empty(), null, DEFAULT_ATTEMPT_TIMEOUT, null);
+        return new ApiRequest(method, target, MediaTypes.JSON, ByteSource.empty(), null, DEFAULT_ATTEMPT_TIMEOUT, null, null);
     }
 
     /** Adds a query parameter, unless {@code value} is null. */
@@ -62,13 +64,13 @@ public record ApiRequest(
             return this;
         }
         String parameter = (target.contains("?") ? "&" : "?") + name + "=" + URLEncoder.encode(value.toString(), UTF_8);
-        return new ApiRequest(method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay);
+        return new ApiRequest(method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay, preferredWait);
     }
 
     public ApiRequest withJson(Object value) {
         try {
             ByteSource json = ByteSource.wrap(Mappers.JSON.writeValueAsBytes(value));
-            return new ApiRequest(method, target, MediaTypes.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay);
+            return new ApiRequest(method, target, MediaTypes.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay, preferredWait);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -80,7 +82,11 @@ public record ApiRequest(
             throw new InvalidInputException(file + ": the file does not exist or is not readable");
         }
         return new ApiRequest(
-                method, target, fileMediaType, MoreFiles.asByteSource(file), idempotencyKey, UPLOAD_TIMEOUT, null);
+                method, target, fileMediaType, MoreFiles.asByteSource(file), idempotencyKey, UPLOAD_TIMEOUT, null, preferredWait);
+    }
+
+    public ApiRequest withPreferredWait(Duration wait) {
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay, wait);
     }
 
     boolean isUpload() {
@@ -94,14 +100,14 @@ public record ApiRequest(
 
     public ApiRequest withIdempotencyKey(String key) {
         Checks.checkIdempotencyKey(key);
-        return new ApiRequest(method, target, mediaType, body, key, attemptTimeout, CHANGE_HEDGE_DELAY);
+        return new ApiRequest(method, target, mediaType, body, key, attemptTimeout, CHANGE_HEDGE_DELAY, preferredWait);
     }
 
     public ApiRequest withAttemptTimeout(Duration timeout) {
-        return new ApiRequest(method, target, mediaType, body, idempotencyKey, timeout, hedgeDelay);
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, timeout, hedgeDelay, preferredWait);
     }
 
     public ApiRequest withHedgeDelay(Duration delay) {
-        return new ApiRequest(method, target, mediaType, body, idempotencyKey, attemptTimeout, delay);
+        return new ApiRequest(method, target, mediaType, body, idempotencyKey, attemptTimeout, delay, preferredWait);
     }
 }

@@ -254,6 +254,7 @@ final class ApiTransport implements AutoCloseable {
     private static boolean isRetryable(Problem problem) {
         return RETRYABLE_STATUS_CODES.contains(problem.status())
                 && !problem.hasType(ProblemType.PENDING)
+ && !problem.hasType(ProblemType.IN_PROGRESS)
                 && !problem.hasType(ProblemType.CENTER_ROLLED_BACK);
     }
 
@@ -265,6 +266,9 @@ final class ApiTransport implements AutoCloseable {
         // A large body is sent only once the node has accepted the token, and a file never waits in a paused node.
         if (request.isUpload() || request.body().sizeIfKnown().or(0L) > MAX_IMMEDIATE_BODY_BYTES) {
             builder.header("Expect", "100-continue");
+        }
+        if (request.preferredWait() != null) {
+            builder.header(ApiRequest.PREFER_HEADER, "wait=" + request.preferredWait().toSeconds());
         }
         String key = request.idempotencyKey();
         return key == null ? builder : builder.header(ApiRequest.IDEMPOTENCY_KEY_HEADER, key);

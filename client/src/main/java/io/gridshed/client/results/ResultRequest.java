@@ -17,7 +17,7 @@ public record ResultRequest(
         @Nullable String method, @Nullable String reason) {
     public static final ResultRequest DEFAULT = new ResultRequest(null, null);
 
-    /** The longest time that a region may take to compute and commit a version. */
+    /** The longest time for which a cell may compute without reporting progress. */
     public static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(5);
 
     private static final int MAX_REASON_LENGTH = 500;

@@ -1,5 +1,9 @@
 package io.gridshed.client.results;
 
+import java.util.function.Consumer;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
+
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.settlement.results.DeviceProof;
@@ -29,12 +33,22 @@ public final class ResultsClient {
     public static final String VIEW_PATH = EVENT_VERSIONS_PATH + "/views/{method}";
     private static final int CONCURRENT_PAGE_COUNT = 4;
 
-    /** Longer than a large region takes to publish, because a second request repeats the computation. */
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(4);
+
+ /** Longer than a large region takes to compute a view, because a second request repeats the computation. */
     private static final Duration REQUEST_HEDGE_DELAY = Duration.ofSeconds(30);
 
     private final OperatorClient client;
 
+    private final Consumer<String> progressListener;
+
     public ResultsClient(OperatorClient client) {
+        this(client, _ -> {});
+    }
+
+    /** @param progressListener receives a line of text every few seconds while a version is computed */
+    public ResultsClient(OperatorClient client, Consumer<String> progressListener) {
+        this.progressListener = progressListener;
         this.client = client;
     }
 
@@ -140,11 +154,20 @@ public final class ResultsClient {
     }
 
     private ResultVersion postRequest(String path, String eventId, Record body) {
-        return awaitComputation(
-                ApiRequest.createRequest("POST", path, eventId)
-                        .withJson(body)
-                        .withIdempotencyKey(UUID.randomUUID().toString()),
-                ResultVersion.class);
+        ApiRequest request = ApiRequest.createRequest("POST", path, eventId)
+                .withJson(body)
+                .withIdempotencyKey(UUID.randomUUID().toString())
+                .withPreferredWait(PROGRESS_INTERVAL);
+        while (true) {
+            try {
+                return awaitComputation(request, ResultVersion.class);
+            } catch (ProblemException e) {
+                if (!e.getProblem().hasType(ProblemType.IN_PROGRESS)) {
+                    throw e;
+                }
+                progressListener.accept(e.getProblem().detail());
+            }
+        }
     }
 
     private <T> T awaitComputation(ApiRequest request, Class<T> responseType) {

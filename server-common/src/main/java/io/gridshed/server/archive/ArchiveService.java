@@ -1,5 +1,9 @@
 package io.gridshed.server.archive;
 
+import io.gridshed.archive.AppendPacer;
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.archive.Pacing;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import io.gridshed.archive.Archiver;
@@ -33,6 +37,9 @@ final class ArchiveService implements AutoCloseable {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(30);
+    private static final Duration PACING_INTERVAL = Duration.ofMillis(250);
+
+    /** A wait fails once the archive has confirmed no entry for this long. */
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
     private final String name;
@@ -42,6 +49,7 @@ final class ArchiveService implements AutoCloseable {
     private final Consumer<Throwable> haltNode;
     private final Signal writeSignal;
     private final Signal snapshotSignal;
+ private final Signal pacingSignal;
     private final Lock lock = new ReentrantLock();
     private final Condition progressed = lock.newCondition();
     private final List<Demand> demands = new CopyOnWriteArrayList<>();
@@ -65,6 +73,7 @@ final class ArchiveService implements AutoCloseable {
         haltNode = context.runtime()::haltNode;
         writeSignal = new Signal(waiter);
         snapshotSignal = new Signal(waiter);
+ pacingSignal = new Signal(waiter);
     }
 
     void startTasks(NodeContext context, LogKind kind) {
@@ -78,6 +87,21 @@ final class ArchiveService implements AutoCloseable {
                 .register(context.metrics()));
         tasks.repeatTask("archive-entries-" + kind.getLogName(), Duration.ZERO, this::archiveEntries);
         tasks.repeatTask("archive-snapshots-" + kind.getLogName(), Duration.ZERO, this::archiveSnapshot);
+        if (kind != LogKind.CONTROL) {
+            tasks.repeatTask("archive-pacing-" + kind.getLogName(), Duration.ZERO, this::paceEntries);
+        }
+    }
+
+    CompletableFuture<AppliedEntry> appendEntry(byte[] entry, Pacing pacing) {
+        CompletableFuture<AppliedEntry> result = archiver.getPacer().appendEntry(entry, pacing);
+        if (pacing != Pacing.NONE && archiver.getPacer().hasWaitingEntries()) {
+            pacingSignal.notifyWaiter();
+        }
+        return result;
+    }
+
+    boolean isArchiveBehind() {
+        return archiver.getPacer().isArchiveBehind();
     }
 
     boolean hasConflict() {
@@ -93,7 +117,8 @@ final class ArchiveService implements AutoCloseable {
 
     @Override
     public void close() {
-        tasks.closeAndWait();
+        archiver.getPacer().releaseEntries();
+ tasks.closeAndWait();
     }
 
     private boolean isSatisfied(Demand demand) {
@@ -105,7 +130,12 @@ final class ArchiveService implements AutoCloseable {
         writeSignal.notifyWaiter();
         lock.lock();
         try {
+            long archivedIndex = archiver.getArchivedIndex();
             for (long remainingNanos = WAIT_TIMEOUT.toNanos(); !isSatisfied(demand); ) {
+                if (archivedIndex < Math.min(demand.index(), archiver.getArchivedIndex())) {
+                    archivedIndex = archiver.getArchivedIndex();
+                    remainingNanos = WAIT_TIMEOUT.toNanos();
+                }
                 if (remainingNanos <= 0
                         || hasConflict()
                         || (demand.firstAttempt() > 0 && lastFailedAttempt >= demand.firstAttempt())) {
@@ -140,13 +170,24 @@ final class ArchiveService implements AutoCloseable {
             lastFailedAttempt = attempt;
         }
         signalProgress();
-        if (archiver.isSnapshotDue()) {
+ archiver.getPacer().admitEntries();
+ if (archiver.isSnapshotDue()) {
             snapshotSignal.notifyWaiter();
         }
         if (lastFailedAttempt == attempt) {
             waiter.sleepFor(RETRY_DELAY);
         } else if (!hasWritten || (!archiver.hasBacklog() && demands.stream().allMatch(this::isSatisfied))) {
             writeSignal.awaitNotification(WRITE_INTERVAL);
+        }
+    }
+
+    /** Has the archive's rate decide how long entries wait, and notices a stall while a write hangs. */
+    private void paceEntries() throws InterruptedException {
+        AppendPacer pacer = archiver.getPacer();
+        pacingSignal.awaitNotification(pacer.hasWaitingEntries() ? PACING_INTERVAL : Duration.ofHours(1));
+        pacer.admitEntries();
+        if (pacer.hasWaitingEntries()) {
+            writeSignal.notifyWaiter();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.gridshed.server.archive;
 
+import io.gridshed.archive.Pacing;
+
 import com.google.common.base.Ticker;
 import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.archive.Archiver;
@@ -24,21 +26,23 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A voter's replica of a log, with its continuous archive. Only {@link #awaitArchived} ever waits for the archive. */
+/** A voter's replica of a log, with its continuous archive. Only {@link #awaitArchived} and paced entries wait for the archive. */
 public final class ArchivedLog implements ReplicatedLog {
     private final ReplicatedLog log;
     private final RecordingStateMachine stateMachine;
     private final ArchiveService service;
     private final ObjectStore store;
+ private final Rules rules;
 
     /**
      * What a log's archive must order.
      *
      * @param isGated tests, after an entry is applied, whether it is one of the {@link ArchiveScope#GATED_ENTRIES}
+     * @param getPacing classifies an entry before it is appended
      * @param prerequisite the log to whose entries those of this one refer, and which is therefore archived first
      */
-    public record Rules(Predicate<byte[]> isGated, @Nullable ReplicatedLog prerequisite) {
-        public static final Rules NONE = new Rules(_ -> false, null);
+    public record Rules(Predicate<byte[]> isGated, Function<byte[], Pacing> getPacing, @Nullable ReplicatedLog prerequisite) {
+        public static final Rules NONE = new Rules(_ -> false, _ -> Pacing.NONE, null);
 
         private long awaitPrerequisite() {
             if (prerequisite == null) {
@@ -50,7 +54,8 @@ public final class ArchivedLog implements ReplicatedLog {
     }
 
     private ArchivedLog(
-            ReplicatedLog log, RecordingStateMachine stateMachine, ArchiveService service, ObjectStore store) {
+            ReplicatedLog log, RecordingStateMachine stateMachine, ArchiveService service, ObjectStore store, Rules rules) {
+ this.rules = rules;
         this.log = log;
         this.stateMachine = stateMachine;
         this.service = service;
@@ -72,12 +77,7 @@ public final class ArchivedLog implements ReplicatedLog {
                 context.secrets().readArchiveSecrets(context.node().site());
         ObjectStore store = context.runtime().openArchiveStore(context);
         var archive = new LogArchive(store, secrets, context.node().site(), kind.getLogName());
-        Ticker ticker = new Ticker() {
-            @Override
-            public long read() {
-                return context.timeSource().getMonotonicNanos();
-            }
-        };
+        Ticker ticker = context.createTicker();
         ArchiveLimits limits = context.runtime().getArchiveLimits();
         var recorder = new RecordingStateMachine(stateMachine, rules.isGated(), limits, ticker);
         ReplicatedLog log = startReplica.apply(recorder);
@@ -95,7 +95,7 @@ public final class ArchivedLog implements ReplicatedLog {
         }
         var service = new ArchiveService(context, archive.getName(), archiver);
         service.startTasks(context, kind);
-        return new ArchivedLog(log, recorder, service, store);
+        return new ArchivedLog(log, recorder, service, store, rules);
     }
 
     @Override
@@ -113,7 +113,12 @@ public final class ArchivedLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
-        return log.appendEntry(entry);
+        return service.appendEntry(entry, rules.getPacing().apply(entry));
+    }
+
+    @Override
+    public boolean isArchiveBehind() {
+        return service.isArchiveBehind();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.gridshed.server.node;
 
+import com.google.common.base.Ticker;
+
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
@@ -78,6 +80,16 @@ public record NodeContext(
     /** Returns the present configuration. Its regions and nodes can change, so do not keep them. */
     public ClusterConfig config() {
         return liveConfig.getConfig();
+    }
+
+    /** Returns the monotonic time of {@link #timeSource}. */
+    public Ticker createTicker() {
+        return new Ticker() {
+            @Override
+            public long read() {
+                return timeSource.getMonotonicNanos();
+            }
+        };
     }
 
     /** Creates the runner for a subsystem's background tasks. The subsystem closes it. */

@@ -1,5 +1,9 @@
 package io.gridshed.server.results;
 
+import java.util.function.BiFunction;
+import io.grpc.StatusRuntimeException;
+import java.util.UUID;
+
 import com.google.protobuf.ByteString;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
@@ -36,6 +40,12 @@ import java.util.function.Function;
 /** Calls one region's result service. Every method blocks, and fails with a gRPC status. */
 public final class CellResultsClient {
 
+    /** The status of a call whose {@code wait_seconds} have passed. Its description has the computation's progress. */
+    public static final Status.Code IN_PROGRESS = Status.Code.ALREADY_EXISTS;
+
+    /** Below {@link #SLOW_CALL_HEDGE_DELAY}, so that a call to the leader is not repeated on the other nodes. */
+    private static final int POLL_SECONDS = 4;
+
     /** Outlasts a regional election. */
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -66,9 +76,12 @@ public final class CellResultsClient {
         return ResultEncoding.parseManifest(SignedManifest.fromProto(document), RegionalManifest.class);
     }
 
-    /** Fails within seconds if the region is cut off or fails meanwhile, and otherwise waits for the computation. */
+    /**
+     * Fails within seconds if the cell is cut off or fails meanwhile. Otherwise waits for as long as the computation progresses, or fails
+     * with {@link #IN_PROGRESS} after the request's {@code wait_seconds}, if it has any.
+     */
     public PublishedManifest<RegionalManifest> requestVersion(VersionRequest request) {
-        return parseManifest(awaitComputation(request.getEventId(), stub -> stub.requestVersion(request)));
+        return parseManifest(pollComputation(request, RegionResultsServiceBlockingStub::requestVersion));
     }
 
     /** Fails and waits as {@link #requestVersion} does. */
@@ -78,7 +91,7 @@ public final class CellResultsClient {
                 .setMethod(method)
                 .build();
         return ResultEncoding.decompressJson(
-                awaitComputation(eventId, stub -> stub.computeView(request)).getContent(), RegionalView.class);
+                pollComputation(request, RegionResultsServiceBlockingStub::computeView).getContent(), RegionalView.class);
     }
 
     /** Fails and waits as {@link #requestVersion} does. */
@@ -121,6 +134,22 @@ public final class CellResultsClient {
     /** Returns the JSON as the region compressed it. */
     private ByteString readJson(Function<RegionResultsServiceBlockingStub, CompressedJson> call) {
         return callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, call).getContent();
+    }
+
+    private <R> R pollComputation(VersionRequest request, BiFunction<RegionResultsServiceBlockingStub, VersionRequest, R> call) {
+        VersionRequest poll = request.toBuilder()
+                .setRequestId(request.getRequestId().isEmpty() ? UUID.randomUUID().toString() : request.getRequestId())
+                .setWaitSeconds(request.getWaitSeconds() > 0 ? request.getWaitSeconds() : POLL_SECONDS)
+                .build();
+        while (true) {
+            try {
+                return awaitComputation(request.getEventId(), stub -> call.apply(stub, poll));
+            } catch (StatusRuntimeException e) {
+                if (e.getStatus().getCode() != IN_PROGRESS || request.getWaitSeconds() > 0) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private <R> R awaitComputation(String eventId, Function<RegionResultsServiceBlockingStub, R> call) {

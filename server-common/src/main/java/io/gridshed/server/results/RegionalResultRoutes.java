@@ -130,7 +130,7 @@ public final class RegionalResultRoutes {
                 request,
                 body,
                 () -> client.requestVersion(
-                        VersionRequests.createRequest(body, getEventId(request), request.getPrincipal())));
+                        VersionRequests.createRequest(body, request)));
         return listVersions(request);
     }
 

@@ -1,0 +1,185 @@
+#!/usr/bin/env python3
+"""Times a result, its payment run, its export and its audit on the stored data of one cell, in servers that have just started.
+
+Usage, on Linux: benchmarks/result_speed.py --help
+
+The first call runs scenarios/result-speed.yaml, which takes 12 minutes, and keeps the cluster's disks in the work directory.
+Each call measures a copy of them, so all builds must print the same rows_root and lines_sha256.
+"""
+
+import argparse
+import csv
+import hashlib
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+SCENARIO = REPOSITORY / "scenarios" / "result-speed.yaml"
+NODE_IDS = [f"{site}-{number}" for site in ("center", "north") for number in (1, 2, 3)]
+START_TIMEOUT_S = 180
+IDLE_CORE_COUNT = 0.7
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("work_directory", type=Path)
+    parser.add_argument("--launcher", default=str(REPOSITORY / "gridshed"), help="the build to measure")
+    parser.add_argument("--device-count", type=int, default=1_200_000, help="of the first call")
+    parser.add_argument("--base-port", type=int, default=7400, help="of the first call")
+    parser.add_argument("--finalize", action="store_true", help="finalize the upgrade of data that an earlier release prepared")
+    parser.add_argument("--skip", nargs="*", default=[], choices=["payment", "export"])
+    parser.add_argument("--java-options", default="-Xmx5g -XX:ActiveProcessorCount=4", help="of each server; NODE is its name")
+    return parser.parse_args()
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.directory = options.work_directory.resolve() / "cluster"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def run_command(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        environment = {**os.environ, "GRIDSHED_DATA_DIR": str(self.directory)}
+        command = [self.options.launcher, *map(str, arguments)]
+        return subprocess.run(command, env=environment, check=check, stdout=subprocess.PIPE, text=True)
+
+    def read_json(self, *arguments: object) -> Any:
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    @contextmanager
+    def run_servers(self) -> Iterator[None]:
+        """Unlike 'cluster up', this gives each server the JVM options of a machine of its own."""
+        try:
+            for node_id in NODE_IDS:
+                with (self.options.work_directory / f"{node_id}.log").open("w") as log:
+                    self.processes[node_id] = subprocess.Popen(
+                        [self.options.launcher, "server", "--config", self.directory / "cluster.yaml", "--node", node_id],
+                        env={**os.environ, "GRIDSHED_JAVA_OPTIONS": self.options.java_options.replace("NODE", node_id)},
+                        stdout=log,
+                        stderr=log,
+                    )
+            deadline = time.monotonic() + START_TIMEOUT_S
+            while self.run_command("region", "status", check=False).returncode != 0:
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"The cluster is not ready after timeout_s={START_TIMEOUT_S}")
+                time.sleep(2)
+            yield
+        finally:
+            for process in self.processes.values():
+                process.terminate()
+            for process in self.processes.values():
+                process.wait()
+
+    def read_cpu_seconds(self, site: str = "") -> float:
+        processes = [process for node_id, process in self.processes.items() if node_id.startswith(site)]
+        fields = [Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split() for process in processes]
+        return sum(int(values[11]) + int(values[12]) for values in fields) / os.sysconf("SC_CLK_TCK")
+
+    def wait_until_idle(self) -> None:
+        """Waits for the replay and the warm-up after a start, for at most a minute."""
+        for _ in range(30):
+            start_seconds = self.read_cpu_seconds()
+            time.sleep(2)
+            if self.read_cpu_seconds() - start_seconds < 2 * IDLE_CORE_COUNT:
+                return
+
+    @contextmanager
+    def measure_step(self, name: str) -> Iterator[None]:
+        start_time, start_seconds = time.monotonic(), {site: self.read_cpu_seconds(site) for site in ("north", "center")}
+        start_client_seconds = sum(os.times()[2:4])
+        yield
+        cpu = " ".join(f"{site}_cpu_s={self.read_cpu_seconds(site) - seconds:.1f}" for site, seconds in start_seconds.items())
+        client_seconds = sum(os.times()[2:4]) - start_client_seconds
+        print(f"{name}: time_s={time.monotonic() - start_time:.1f} {cpu} cli_cpu_s={client_seconds:.1f}", flush=True)
+
+
+def import_accounts(cluster: Cluster) -> None:
+    device_file, meter_file = (cluster.options.work_directory / name for name in ("devices.csv", "meters.csv"))
+    cluster.run_command("device", "export", "--output", device_file)
+    with device_file.open() as devices:
+        home_ids = dict.fromkeys(row["home_id"] for row in csv.DictReader(devices))
+    rows = (f"m{index},{home_id},{4_000_000_000 + 37 * index}\n" for index, home_id in enumerate(home_ids))
+    meter_file.write_text("meter_id,home_id,account_id\n" + "".join(rows))
+    cluster.run_command("meter", "import", meter_file)
+
+
+def prepare_data(cluster: Cluster, prepared_directory: Path) -> None:
+    options = cluster.options
+    cluster.run_command("cluster", "init", "--regions=north", "--scenario", SCENARIO, "--base-port", options.base_port)
+    output_directory = options.work_directory / "scenario"
+    try:
+        cluster.run_command("cluster", "up")
+        cluster.run_command("program", "set", "default", "--usd-per-kwh=2", "--usd-per-event=1", "--usd-per-season=25")
+        scenario_options = ["--data-dir", cluster.directory, "--device-count", options.device_count, "--output", output_directory]
+        cluster.run_command("scenario", "run", SCENARIO, *scenario_options)
+        import_accounts(cluster)
+    finally:
+        cluster.run_command("cluster", "down")
+    cluster.directory.rename(prepared_directory)
+
+
+def measure_result(cluster: Cluster) -> str:
+    """Returns the hash of the version."""
+    with cluster.measure_step("result"):
+        version = cluster.read_json("results", "request", "E1")
+    with cluster.measure_step("unchanged result"):
+        repeated = cluster.read_json("results", "request", "E1")
+    if repeated["event"]["hash"] != version["event"]["hash"]:
+        raise AssertionError("The second request has made a version")
+    manifest = version["regions"][0]["manifest"]
+    figures = json.dumps([manifest[name] for name in ("totals", "strata", "intervals")]).encode()
+    row_count = manifest["totals"]["treated_count"] + manifest["totals"]["control_count"]
+    print(f"row_count={row_count} rows_root={manifest['rows_root'][:16]} totals_sha256={hashlib.sha256(figures).hexdigest()[:16]}")
+    return str(version["event"]["hash"])
+
+
+def measure_payment(cluster: Cluster) -> None:
+    with cluster.measure_step("payment run"):
+        run = json.loads(cluster.run_command("payment", "run", "--json", check=False).stdout)
+    lines_file = cluster.directory / "lines.csv"
+    with cluster.measure_step("payment export"):
+        cluster.run_command("payment", "export", run["run"], "--lines", "--output", lines_file)
+    lines_hash = hashlib.sha256(lines_file.read_bytes()).hexdigest()
+    print(f"line_count={run['line_count']} amount_cents={run['amount_cents']} lines_sha256={lines_hash[:16]}")
+
+
+def measure_export(cluster: Cluster, version_hash: str) -> None:
+    public_key = cluster.directory / "secrets" / "results-public.pem"
+    for scope in (["--no-readings"], []):
+        output_directory = cluster.directory / "export"
+        with cluster.measure_step(" ".join(["export", *scope])):
+            cluster.run_command("results", "export", "E1", "--output", output_directory, *scope)
+        with cluster.measure_step(" ".join(["audit", *scope])):
+            cluster.run_command("results", "audit", output_directory, "--public-key", public_key, "--newest-hash", version_hash, *scope)
+        shutil.rmtree(output_directory)
+
+
+def run_benchmark() -> None:
+    options = parse_arguments()
+    options.work_directory.mkdir(parents=True, exist_ok=True)
+    cluster, prepared_directory = Cluster(options), options.work_directory / "prepared"
+    shutil.rmtree(cluster.directory, ignore_errors=True)
+    if not prepared_directory.exists():
+        prepare_data(cluster, prepared_directory)
+    shutil.copytree(prepared_directory, cluster.directory)
+    with cluster.run_servers():
+        if options.finalize:
+            cluster.run_command("cluster", "upgrade", "finalize")
+        cluster.wait_until_idle()
+        version_hash = measure_result(cluster)
+        if "payment" not in options.skip:
+            measure_payment(cluster)
+        if "export" not in options.skip:
+            measure_export(cluster, version_hash)
+    shutil.rmtree(cluster.directory)
+
+
+if __name__ == "__main__":
+    run_benchmark()
