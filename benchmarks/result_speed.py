@@ -12,19 +12,26 @@ import csv
 import hashlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from process_sampler import TICKS_PER_S, read_file
+
 REPOSITORY = Path(__file__).resolve().parent.parent
 SCENARIO = REPOSITORY / "scenarios" / "result-speed.yaml"
 NODE_IDS = [f"{site}-{number}" for site in ("center", "north") for number in (1, 2, 3)]
+# A compiler thread that has ended would be missing from the counts.
+JAVA_OPTIONS = "-Xmx5g -XX:ActiveProcessorCount=4 -XX:-UseDynamicNumberOfCompilerThreads"
 START_TIMEOUT_S = 180
 IDLE_CORE_COUNT = 0.7
+THREAD_GROUPS = {"jit": r"C[12] Compiler", "gc": r"GC Thread|G1 ", "workers": r"background-|ForkJoinPool-[2-9]"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -35,8 +42,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--base-port", type=int, default=7400, help="of the first call")
     parser.add_argument("--finalize", action="store_true", help="finalize the upgrade of data that an earlier release prepared")
     parser.add_argument("--skip", nargs="*", default=[], choices=["payment", "export"])
-    parser.add_argument("--java-options", default="-Xmx5g -XX:ActiveProcessorCount=4", help="of each server; NODE is its name")
+    parser.add_argument("--java-options", default=JAVA_OPTIONS, help="of each server; NODE is its name")
     return parser.parse_args()
+
+
+def read_stat(file: Path) -> tuple[str, float]:
+    """Returns the name and the CPU seconds of a process or thread."""
+    name, _, values = read_file(str(file)).decode().partition("(")[2].rpartition(")")
+    return name, sum(map(int, values.split()[11:13])) / TICKS_PER_S
 
 
 class Cluster:
@@ -77,27 +90,34 @@ class Cluster:
             for process in self.processes.values():
                 process.wait()
 
-    def read_cpu_seconds(self, site: str = "") -> float:
-        processes = [process for node_id, process in self.processes.items() if node_id.startswith(site)]
-        fields = [Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split() for process in processes]
-        return sum(int(values[11]) + int(values[12]) for values in fields) / os.sysconf("SC_CLK_TCK")
+    def read_cpu_seconds(self) -> Counter[str]:
+        """Returns the time of each site's processes, and of some of their threads."""
+        seconds: Counter[str] = Counter()
+        for node_id, process in self.processes.items():
+            site = node_id.split("-")[0]
+            seconds[site] += read_stat(Path(f"/proc/{process.pid}/stat"))[1]
+            for name, thread_seconds in map(read_stat, Path(f"/proc/{process.pid}/task").glob("*/stat")):
+                for group in (group for group, pattern in THREAD_GROUPS.items() if re.match(pattern, name)):
+                    seconds[f"{site}_{group}"] += thread_seconds
+        return seconds
 
     def wait_until_idle(self) -> None:
         """Waits for the replay and the warm-up after a start, for at most a minute."""
         for _ in range(30):
             start_seconds = self.read_cpu_seconds()
             time.sleep(2)
-            if self.read_cpu_seconds() - start_seconds < 2 * IDLE_CORE_COUNT:
+            seconds = self.read_cpu_seconds() - start_seconds
+            if seconds["north"] + seconds["center"] < 2 * IDLE_CORE_COUNT:
                 return
 
     @contextmanager
     def measure_step(self, name: str) -> Iterator[None]:
-        start_time, start_seconds = time.monotonic(), {site: self.read_cpu_seconds(site) for site in ("north", "center")}
+        start_time, start_seconds = time.monotonic(), self.read_cpu_seconds()
         start_client_seconds = sum(os.times()[2:4])
         yield
-        cpu = " ".join(f"{site}_cpu_s={self.read_cpu_seconds(site) - seconds:.1f}" for site, seconds in start_seconds.items())
+        cpu = " ".join(f"{key}={seconds:.1f}" for key, seconds in sorted((self.read_cpu_seconds() - start_seconds).items()))
         client_seconds = sum(os.times()[2:4]) - start_client_seconds
-        print(f"{name}: time_s={time.monotonic() - start_time:.1f} {cpu} cli_cpu_s={client_seconds:.1f}", flush=True)
+        print(f"{name}: time_s={time.monotonic() - start_time:.1f} cpu_s: {cpu} cli={client_seconds:.1f}", flush=True)
 
 
 def import_accounts(cluster: Cluster) -> None:

@@ -1,5 +1,8 @@
 package io.gridshed.centerstate;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.github.luben.zstd.Zstd;
+
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,6 +45,9 @@ public final class PaymentLedger {
     /** Part of the stored format, and of the order that breaks ties in rounding. */
     public static final int BUCKET_COUNT = 8192;
 
+    private static final int MIN_COMPRESSED_BYTES = 256;
+    private static final int COMPRESSION_LEVEL = 1;
+
     private final RateTable rates;
     private final RecordTable<RunRecord> runs;
     private final RecordTable<LedgerItem> items;
@@ -65,9 +71,19 @@ public final class PaymentLedger {
         return Hashing.crc32().hashString(homeId, UTF_8).asInt() & (BUCKET_COUNT - 1);
     }
 
-    public static List<LedgerLine> parseLines(ByteString lineList) {
-        return parseMessage(LineList.parser(), lineList.toByteArray(), "A ledger page")
-                .getLinesList();
+    public static List<LedgerLine> parseLines(byte[] lineList) {
+        return parseMessage(LineList.parser(), lineList, "A ledger page").getLinesList();
+    }
+
+    /** @param mayCompress whether the cluster has version 7 */
+    public static LedgerPage createPage(int bucket, List<LedgerLine> lines, boolean mayCompress) {
+        byte[] content = LineList.newBuilder().addAllLines(lines).build().toByteArray();
+        boolean isCompressed = mayCompress && content.length >= MIN_COMPRESSED_BYTES;
+        return LedgerPage.newBuilder()
+                .setBucket(bucket)
+                .setIsCompressed(isCompressed)
+                .setLines(UnsafeByteOperations.unsafeWrap(isCompressed ? Zstd.compress(content, COMPRESSION_LEVEL) : content))
+                .build();
     }
 
     public List<Rate> listRates() {
@@ -349,10 +365,14 @@ public final class PaymentLedger {
 
     /** An interrupted attempt can have left a page under the item's key. */
     private static List<LedgerLine> parseItemLines(LedgerItem item, LedgerPage page) {
-        return page.getAttempt() == item.getAttempt() ? parseLines(page.getLines()) : List.of();
+        if (page.getAttempt() != item.getAttempt()) {
+            return List.of();
+        }
+        byte[] content = page.getLines().toByteArray();
+        return parseLines(page.getIsCompressed() ? Zstd.decompress(content) : content);
     }
 
-    private static LineTotals addTotals(LineTotals first, LineTotals second) {
+    public static LineTotals addTotals(LineTotals first, LineTotals second) {
         return LineTotals.newBuilder()
                 .setLineCount(first.getLineCount() + second.getLineCount())
                 .setAmountCents(first.getAmountCents() + second.getAmountCents())

@@ -1,5 +1,7 @@
 package io.gridshed.center;
 
+import io.gridshed.center.payments.RunResources;
+
 import io.gridshed.center.log.CenterPacing;
 
 import com.google.common.io.Closer;
@@ -119,7 +121,7 @@ public final class CenterNode {
         backgroundTasks.repeatTask(
                 "payment-runs",
                 PaymentWorker.POLL_INTERVAL,
-                new PaymentWorker(replica, new PublishedResults(context, results))::processRuns);
+                new PaymentWorker(replica, new PublishedResults(context, replica, results), RunResources.fromContext(context))::processRuns);
         routes.addAll(PaymentRoutes.createRoutes(new PaymentService(replica)));
         routes.addAll(new MarketService(context, replica, results).createRoutes());
         var feed = new FeedService(replica, context.runtime().getRandom());

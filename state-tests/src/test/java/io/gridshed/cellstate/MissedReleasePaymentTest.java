@@ -75,12 +75,12 @@ class MissedReleasePaymentTest {
                                 .build()),
                 "default");
         for (ResultRow row : encodeAndDecodeRows(devices)) {
-            measurements.addDeviceRow(row, row.participant().program(), /* isMeasured= */ true);
-            measurements.addMissedRelease(row, row.participant().program(), parameters);
+            measurements.createAttributor().addDeviceRow(row, row.participant().program(), /* isMeasured= */ true);
+            measurements.createAttributor().addMissedRelease(row, row.participant().program(), parameters);
         }
         ResultRow home = encodeAndDecodeRows(premises).getFirst();
-        measurements.addPremisesRow(home, "storage", /* isMeasured= */ true);
-        measurements.addMissedRelease(home, "storage", homeParameters);
+        measurements.createAttributor().addPremisesRow(home, "storage", /* isMeasured= */ true);
+        measurements.createAttributor().addMissedRelease(home, "storage", homeParameters);
 
         long lastOccurrenceWh = hasGap ? 360 : 0;
         assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket("h0")))

@@ -268,9 +268,9 @@ class UnconfirmedCommandCreditTest {
         var measurements = new HomeMeasurements(rates, "default");
         for (ResultRow row : computeRows(source)) {
             if (source == MeterSource.DEVICES) {
-                measurements.addDeviceRow(row, "standard", /* isMeasured= */ true);
+                measurements.createAttributor().addDeviceRow(row, "standard", /* isMeasured= */ true);
             } else {
-                measurements.addPremisesRow(row, "standard", /* isMeasured= */ true);
+                measurements.createAttributor().addPremisesRow(row, "standard", /* isMeasured= */ true);
             }
         }
         var event = new EventEntitlements(measurements);

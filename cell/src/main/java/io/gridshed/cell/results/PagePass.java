@@ -1,5 +1,7 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.node.BackgroundWorkers;
+
 import com.google.common.base.Throwables;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
@@ -41,8 +43,8 @@ final class PagePass<T> implements AutoCloseable {
     }
 
     /** Each peer gets as many concurrent calls as there are workers, since a region's voters should have equal cores. */
-    void startPass(PageSource local, ForkJoinPool workers, List<? extends PageSource> peers) {
-        for (int lane = 0; lane < Math.min(pageCount, workers.getParallelism()); lane++) {
+    void startPass(PageSource local, BackgroundWorkers workers, List<? extends PageSource> peers) {
+        for (int lane = 0; lane < Math.min(pageCount, workers.getThreadCount()); lane++) {
             for (PageSource peer : peers) {
                 Integer firstPageIndex = claimRemotePage();
                 Thread.startVirtualThread(() -> callPeer(peer, firstPageIndex));

@@ -1,5 +1,15 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.proto.results.ControlSumsList;
+import io.gridshed.proto.results.ResultSummaryMessage;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import io.gridshed.settlement.verification.ControlSumsCodec;
+import com.google.common.cache.LoadingCache;
+import io.gridshed.settlement.verification.VerificationParameters;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
+
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import io.gridshed.cell.results.ComputedVersion.Page;
@@ -26,14 +36,16 @@ import org.jspecify.annotations.Nullable;
 /** Has another voter compute pages, and encodes that voter's answers. */
 final class RemotePages implements PageSource {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final ObjectInputFilter SUMMARY_FILTER = ObjectInputFilter.Config.createFilter(
-            "maxdepth=16;io.gridshed.core.results.*;io.gridshed.core.verification.*;com.google.common.collect.*;"
-                    + "java.lang.*;java.time.*;java.util.*;!*");
+    
+    /** Every request of a second pass has the same sums. */
+    private static final LoadingCache<ByteString, List<ControlSums>> DECODED_SUMS =
+            CacheBuilder.newBuilder().maximumSize(1).expireAfterAccess(TIMEOUT).build(CacheLoader.from(RemotePages::decodeSums));
 
     private final NodeChannels channels;
     private final String nodeId;
     private final PageInputs inputs;
-    private final Counter receivedPages;
+    private final VerificationParameters parameters;
+ private final Counter receivedPages;
     private @Nullable ByteString encodedSums;
 
     RemotePages(NodeChannels channels, String nodeId, PageInputs inputs, Counter receivedPages) {
@@ -41,19 +53,20 @@ final class RemotePages implements PageSource {
         this.channels = channels;
         this.nodeId = nodeId;
         this.inputs = inputs;
+ parameters = PageSharing.parseParameters(inputs);
     }
 
     static ComputedPage answerRequest(ComputePageRequest request, PageSource local) {
         if (!request.hasControlSums()) {
             return ComputedPage.newBuilder()
-                    .setContent(ResultEncoding.compressJson(local.sumControls(request.getPageIndex())))
+                    .setContent(encodeSums(local.sumControls(request.getPageIndex())))
                     .build();
         }
-        Page page = local.computePage(request.getPageIndex(), decodeSums(request.getControlSums()));
+        Page page = local.computePage(request.getPageIndex(), DECODED_SUMS.getUnchecked(request.getControlSums()));
         return ComputedPage.newBuilder()
                 .setContent(page.content())
                 .setRoot(ByteString.copyFrom(page.root().asBytes()))
-                .setSummary(encodeSummary(page.summary()))
+                .setSummary(ResultEncoding.compressBytes(page.summary().toProto().toByteArray()))
                 .build();
     }
 
@@ -67,7 +80,7 @@ final class RemotePages implements PageSource {
     public Page computePage(int pageIndex, List<ControlSums> controlSums) {
         ComputedPage page = callPeer(
                 ComputePageRequest.newBuilder().setPageIndex(pageIndex).setControlSums(encodeSumsOnce(controlSums)));
-        ResultSummary summary = decodeSummary(page.getSummary());
+        ResultSummary summary = ResultSummary.fromProto(parseMessage(ResultSummaryMessage.parser(), ResultEncoding.decompressBytes(page.getSummary()), "A peer's page summary"), parameters);
         receivedPages.increment();
         return new Page(HashCode.fromBytes(page.getRoot().toByteArray()), page.getContent(), summary);
     }
@@ -79,32 +92,16 @@ final class RemotePages implements PageSource {
 
     private synchronized ByteString encodeSumsOnce(List<ControlSums> controlSums) {
         if (encodedSums == null) {
-            encodedSums = ResultEncoding.compressJson(controlSums);
+            encodedSums = encodeSums(controlSums);
         }
         return encodedSums;
     }
 
+    private static ByteString encodeSums(List<ControlSums> sums) {
+        return ResultEncoding.compressBytes(ControlSumsCodec.encodeSums(sums).toByteArray());
+    }
+
     private static List<ControlSums> decodeSums(ByteString content) {
-        return List.of(ResultEncoding.decompressJson(content, ControlSums[].class));
-    }
-
-    /** Java serialization cannot omit a new field. A summary is never stored, and only nodes of one release exchange it. */
-    private static ByteString encodeSummary(ResultSummary summary) {
-        var bytes = new ByteArrayOutputStream();
-        try (var output = new ObjectOutputStream(bytes)) {
-            output.writeObject(summary);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return ResultEncoding.compressBytes(bytes.toByteArray());
-    }
-
-    private static ResultSummary decodeSummary(ByteString content) {
-        try (var input = new ObjectInputStream(new ByteArrayInputStream(ResultEncoding.decompressBytes(content)))) {
-            input.setObjectInputFilter(SUMMARY_FILTER);
-            return (ResultSummary) input.readObject();
-        } catch (IOException | ClassNotFoundException e) {
-            throw new IllegalStateException("A peer's page summary is unreadable", e);
-        }
+        return ControlSumsCodec.decodeSums(parseMessage(ControlSumsList.parser(), ResultEncoding.decompressBytes(content), "A peer's control sums"));
     }
 }

@@ -1,5 +1,10 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.results.proto.MeasuredRows;
+import io.gridshed.server.results.proto.MeasuredRowsRequest;
+
+import io.gridshed.server.node.BackgroundWorkers;
+
 import io.gridshed.server.node.NodeContext;
 
 import com.google.common.base.Throwables;
@@ -43,10 +48,12 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     private final ReplicatedLog log;
     private final VersionReader reader;
     private final VersionPublisher publisher;
+ private final BackgroundWorkers workers;
     private final SharedRequests<SignedDocument> versionRequests;
     private final SharedRequests<CompressedJson> viewRequests;
 
     ResultService(ControlPlane control, ReplicatedLog log, VersionReader reader, VersionPublisher publisher, NodeContext context) {
+ workers = context.runtime().getBackgroundWorkers();
         versionRequests = new SharedRequests<>(context, publisher.getProgress(), request -> publisher.publishVersion(request).signed().toProto());
         viewRequests = new SharedRequests<>(context, publisher.getProgress(),
                 request -> compressResponse(publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
@@ -113,6 +120,16 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
         answerCall(response, () -> {
             log.readBarrier().join();
             return compressResponse(reader.readPage(request));
+        });
+    }
+
+    @Override
+    public void readMeasuredRows(MeasuredRowsRequest request, StreamObserver<MeasuredRows> response) {
+        answerCall(response, () -> {
+            log.readBarrier().join();
+            return workers.computeValue(() -> MeasuredRows.newBuilder()
+                    .setContent(ResultEncoding.compressBytes(reader.attributeRows(request).toByteArray()))
+                    .build());
         });
     }
 

@@ -40,8 +40,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes an event's figures from the region's two logs, for versions and views alike. Thread-safe. */
-final class VersionCalculator implements AutoCloseable {
-    private static final int WORKER_NICE_INCREMENT = 15;
+final class VersionCalculator {
+    
     /** Exceeds a rebound period, and an adjustment period with the rebound before it. */
     private static final long OVERLAP_MARGIN_MILLIS = Duration.ofHours(12).toMillis();
 
@@ -67,8 +67,7 @@ final class VersionCalculator implements AutoCloseable {
     private final ResultSettings settings;
     private final ControlPlane control;
     private final int intervalSeconds;
-    private final ForkJoinPool workers =
-            new ForkJoinPool(Runtime.getRuntime().availableProcessors(), BackgroundWorker::new, null, false);
+    
 
     VersionCalculator(
             NodeRuntime runtime,
@@ -174,17 +173,14 @@ final class VersionCalculator implements AutoCloseable {
                 .findFirst();
     }
 
-    /** Runs {@code computation} at the workers' low priority. */
-    <T> T runOnWorker(Callable<T> computation) {
-        return workers.submit(computation).join();
-    }
+    
 
     /** @param pageConsumer receives the pages in order, on the calling thread */
     ComputedVersion computeVersion(
             PageSharing.Inputs inputs, List<? extends PageSource> peers, ComputationProgress progress, Consumer<ComputedVersion.Page> pageConsumer) {
         LocalPages pages = inputs.createPages();
         progress.startComputation(inputs.cut().event().getEventId(), pages.countPages());
-        try (var computation = new VersionComputation(pages, workers, peers)) {
+        try (var computation = new VersionComputation(pages, runtime.getBackgroundWorkers(), peers)) {
             runtime.runComputation(() -> computation.sumControls(progress::countSummedPage));
             for (int pageIndex = 0; pageIndex < pages.countPages(); pageIndex++) {
                 ComputedVersion.Page page = runtime.runComputation(computation::takePage);
@@ -264,20 +260,5 @@ final class VersionCalculator implements AutoCloseable {
                 && !date.isBefore(eventDate.minusDays(VerificationParameters.MAX_LOOK_BACK_DAYS));
     }
 
-    @Override
-    public void close() {
-        workers.shutdownNow();
-    }
-
-    /** Uses only the CPU time that commands and uploads leave. */
-    private static final class BackgroundWorker extends ForkJoinWorkerThread {
-        BackgroundWorker(ForkJoinPool pool) {
-            super(pool);
-        }
-
-        @Override
-        protected void onStart() {
-            ThreadPriorities.lowerCurrentThread(WORKER_NICE_INCREMENT);
-        }
-    }
+    
 }

@@ -1,5 +1,7 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.node.BackgroundWorkers;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.function.IntConsumer;
 
@@ -16,14 +18,14 @@ final class VersionComputation implements AutoCloseable {
     
 
     private final LocalPages local;
-    private final ForkJoinPool workers;
+    private final BackgroundWorkers workers;
     private final List<? extends PageSource> peers;
     private final ResultSummary summary;
     private final List<HashCode> pageRoots = new ArrayList<>();
     private final PagePass<Page> rowPass;
     private List<ControlSums> controlSums = List.of();
 
-    VersionComputation(LocalPages local, ForkJoinPool workers, List<? extends PageSource> peers) {
+    VersionComputation(LocalPages local, BackgroundWorkers workers, List<? extends PageSource> peers) {
         this.local = local;
         this.workers = workers;
         this.peers = peers;

@@ -1,5 +1,7 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.node.BackgroundWorkers;
+
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.Iterables;
@@ -58,13 +60,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Computes result versions and commits them to the readings log, one at a time. Thread-safe. */
-final class VersionPublisher implements AutoCloseable {
+final class VersionPublisher {
     private static final Logger LOG = LoggerFactory.getLogger(VersionPublisher.class);
 
     private static final int MAX_WAITING_REQUEST_COUNT = 16;
 
     private final VersionCalculator calculator;
     private final PageSharing sharing;
+ private final BackgroundWorkers workers;
     private final RegionConfig region;
     private final ResultSettings settings;
     private final PrivateKey signingKey;
@@ -88,7 +91,8 @@ final class VersionPublisher implements AutoCloseable {
         region = context.getRegion();
         calculator = new VersionCalculator(context.runtime(), region, settings, control, source.getIntervalSeconds());
         sharing = new PageSharing(context, this::loadSharedInputs);
-        this.settings = settings;
+        workers = context.runtime().getBackgroundWorkers();
+ this.settings = settings;
         this.signingKey = signingKey;
         this.control = control;
         this.source = source;
@@ -196,7 +200,7 @@ final class VersionPublisher implements AutoCloseable {
     /** Computes a page for the leader. Any voter may call it. */
     ComputedPage computeSharedPage(ComputePageRequest request) {
         LocalPages pages = sharing.getPages(request.getInputs());
-        return calculator.runOnWorker(() -> RemotePages.answerRequest(request, pages));
+        return workers.computeValue(() -> RemotePages.answerRequest(request, pages));
     }
 
     private PageSharing.Inputs loadSharedInputs(PageInputs inputs) {
@@ -274,10 +278,7 @@ final class VersionPublisher implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        calculator.close();
-    }
+    
 
     private PublishedManifest<RegionalManifest> runAttempt(VersionRequest request) {
         // A version that cannot be archived would block the reads of the earlier ones.

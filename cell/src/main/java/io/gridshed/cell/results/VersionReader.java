@@ -1,5 +1,11 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.results.proto.MeasuredRowsRequest;
+
+import io.gridshed.proto.payments.MeasuredRowList;
+import io.gridshed.settlement.payments.RowAttributor;
+import static java.util.Objects.requireNonNull;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -64,6 +70,20 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
                         RowChange.listChanges(earlier, new VersionPage(version.getManifest(), rows)));
             }
         };
+    }
+
+    MeasuredRowList attributeRows(MeasuredRowsRequest request) {
+        ReadPageRequest first = request.getFirstPage();
+        PublishedVersion version = getVersion(first.getEventId(), first.getVersion(), first.getExpectedHash());
+        MeasuredRowList.Builder rows = MeasuredRowList.newBuilder();
+        var attributor = new RowAttributor(rows::addRows);
+        for (int pageIndex = first.getPageIndex(); pageIndex < request.getEndPageIndex(); pageIndex++) {
+            for (ResultRow row : version.readRows(pageIndex)) {
+                attributor.addRow(
+                        row, requireNonNull(row.participant().program()), version.getManifest().parameters(), request.getHasCurrentDeviceRows());
+            }
+        }
+        return rows.build();
     }
 
     /** Returns the version that a request for changes compares with. Its rows can lie beyond the later version's last page. */

@@ -201,7 +201,7 @@ final class AgingSites implements AutoCloseable {
 
     @Override
     public void close() {
-        calculator.close();
+        
         storages.forEach(RecordStorage::close);
     }
 

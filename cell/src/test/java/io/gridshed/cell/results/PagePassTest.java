@@ -1,5 +1,7 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.node.BackgroundWorkers;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +9,7 @@ import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,8 +30,8 @@ class PagePassTest {
             failed.complete(null);
             throw new IllegalStateException("The peer is down");
         });
-        try (var workers = new ForkJoinPool(2);
-                PagePass<Integer> pass = createPass()) {
+        var workers = BackgroundWorkers.createPool(2);
+ try (PagePass<Integer> pass = createPass()) {
             pass.startPass(local, workers, List.of(pausedPeer, failedPeer));
 
             assertThat(IntStream.range(0, 100).map(pass::takeResult).toArray())
@@ -42,8 +44,8 @@ class PagePassTest {
     @Test
     void throwsALocalFailure() {
         var failure = new IllegalStateException("A segment is corrupt");
-        try (var workers = new ForkJoinPool(2);
-                PagePass<Integer> pass = createPass()) {
+        var workers = BackgroundWorkers.createPool(2);
+ try (PagePass<Integer> pass = createPass()) {
             pass.startPass(
                     createSource(() -> {
                         throw failure;
@@ -72,9 +74,7 @@ class PagePassTest {
             callCount.incrementAndGet();
             pass.close();
         });
-        try (var workers = new ForkJoinPool(1)) {
-            pass.startPass(local, workers, List.of());
-        }
+        pass.startPass(local, BackgroundWorkers.DIRECT, List.of());
 
         assertThat(callCount).hasValue(1);
     }

@@ -1,5 +1,7 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.node.BackgroundWorkers;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -97,9 +99,8 @@ final class VerifierBenchmark {
         try (var store = new SegmentStore(
                         directory.resolve("store"),
                         new ReadingGrid(INTERVAL_SECONDS),
-                        SegmentStore.DEFAULT_MEMTABLE_BYTES,
-                        Throwable::printStackTrace);
-                var workers = new ForkJoinPool(Integer.parseInt(arguments[1]))) {
+                        SegmentStore.DEFAULT_MEMTABLE_BYTES, Throwable::printStackTrace)) {
+ var workers = BackgroundWorkers.createPool(Integer.parseInt(arguments[1]));
             storeReadings(store, deviceCount, windowIntervalCount);
             store.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("snapshot")));
             var readings = new StoredReadings(new StoreSource(store), /* premises= */ null, Long.MAX_VALUE, parameters);

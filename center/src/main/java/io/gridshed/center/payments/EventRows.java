@@ -1,5 +1,16 @@
 package io.gridshed.center.payments;
 
+import java.util.ArrayList;
+import io.gridshed.server.node.BackgroundWorkers;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.function.IntConsumer;
+import io.gridshed.proto.payments.MeasuredRow;
+import io.gridshed.settlement.payments.PaymentWorkspace;
+import io.gridshed.settlement.payments.RowAttributor;
+import java.util.function.Supplier;
+
 import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.proto.payments.Rate;
@@ -25,17 +36,25 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Reads the rows from which one event is paid, region by region. */
+/** Reads the rows from which one event is paid, from several cells at once. */
 final class EventRows {
+    private static final int CONCURRENT_CELL_COUNT = 8;
+    private static final int CONCURRENT_CALLS_PER_CELL = 4;
+    private static final int PAGES_PER_CALL = 8;
+
     /** @param errorsByRegion why the rows of a region are not in {@code homes} */
     record Measurements(HomeMeasurements homes, SortedMap<String, String> errorsByRegion) {}
 
     private final ResultSource results;
     private final DeviceDirectory directory;
     private final List<ResultVersion> versions;
+ private final BackgroundWorkers workers;
+ private final PaymentWorkspace workspace;
 
     /** @param versions the event's, oldest first; not empty */
-    EventRows(ResultSource results, DeviceDirectory directory, List<ResultVersion> versions) {
+    EventRows(ResultSource results, DeviceDirectory directory, List<ResultVersion> versions, BackgroundWorkers workers, PaymentWorkspace workspace) {
+ this.workers = workers;
+ this.workspace = workspace;
         this.results = results;
         this.directory = directory;
         this.versions = versions;
@@ -71,17 +90,17 @@ final class EventRows {
                     .filter(regional -> includesUnbegunRegions || hasBegun(regional))
                     .forEach(regional -> regions.add(regional.manifest().region()));
         }
-        SortedMap<String, String> errorsByRegion = new TreeMap<>();
-        var homes = new HomeMeasurements(rates, ProgramRate.DEFAULT_PROGRAM);
-        for (String region : regions) {
-            var regional = new HomeMeasurements(rates, ProgramRate.DEFAULT_PROGRAM);
+        SortedMap<String, String> errorsByRegion = new ConcurrentSkipListMap<>();
+        var homes = new HomeMeasurements(rates, ProgramRate.DEFAULT_PROGRAM, workspace);
+        List<String> names = List.copyOf(regions);
+        runConcurrently(names.size(), CONCURRENT_CELL_COUNT, index -> {
             try {
-                readRegion(region, regional);
-                homes.addMeasurements(regional);
+                readRegion(names.get(index), rows -> homes.addRows(index + 1, rows));
             } catch (StatusRuntimeException e) {
-                errorsByRegion.put(region, String.valueOf(e.getMessage()));
+                homes.discardRows(index + 1);
+                errorsByRegion.put(names.get(index), String.valueOf(e.getMessage()));
             }
-        }
+        });
         return new Measurements(homes, errorsByRegion);
     }
 
@@ -91,33 +110,58 @@ final class EventRows {
                         && newest.continuesLostVersion(regional.manifest()));
     }
 
-    private void readRegion(String region, HomeMeasurements homes) {
+    /** @param output is called on the workers */
+ private void readRegion(String region, Consumer<List<MeasuredRow>> output) {
         for (MeterSource source : MeterSource.values()) {
             List<PublishedManifest<RegionalManifest>> newestFirst = listNewestFirst(region, source);
             if (newestFirst.isEmpty()) {
                 continue;
             }
-            VerificationParameters parameters =
-                    newestFirst.getFirst().manifest().parameters();
-            boolean hasCurrentDeviceRows =
-                    hasCurrentDeviceRows(newestFirst.getFirst().manifest());
-            Stream.concat(streamRows(newestFirst.getFirst()), streamEarlierControls(newestFirst))
-                    .forEach(row -> {
-                        boolean isMeasured = row.countMeasuredIntervals(parameters) > 0
-                                || row.countExpectedIntervals(parameters) == 0
-                                || row.shedWh() != 0;
-                        if (source == MeterSource.DEVICES) {
-                            homes.addDeviceRow(
-                                    row,
-                                    getProgram(row.participant()),
-                                    isMeasured,
-                                    ShedScale.computeScale(row, parameters)::scaleShed);
-                        } else {
-                            homes.addPremisesRow(row, getProgram(row.participant()), isMeasured, hasCurrentDeviceRows);
-                        }
-                        homes.addMissedRelease(row, getProgram(row.participant()), parameters);
-                    });
+            PublishedManifest<RegionalManifest> newest = newestFirst.getFirst();
+            VerificationParameters parameters = newest.manifest().parameters();
+            boolean hasCurrentDeviceRows = hasCurrentDeviceRows(newest.manifest());
+            Consumer<Stream<ResultRow>> attributeRows = rows -> {
+                List<MeasuredRow> measured = new ArrayList<>();
+                var attributor = new RowAttributor(row -> measured.add(row.build()));
+                rows.forEach(row -> attributor.addRow(row, getProgram(row.participant()), parameters, hasCurrentDeviceRows));
+                output.accept(measured);
+            };
+            if (results.hasMeasuredRows(newest)) {
+                readMeasuredRows(newest, hasCurrentDeviceRows, output);
+            } else {
+                readRows(newest, rows -> attributeRows.accept(rows.stream()));
+            }
+            findEarlierControls(newestFirst).ifPresent(earlier ->
+                    readRows(earlier, rows -> attributeRows.accept(rows.stream().filter(row -> !row.participant().treated()))));
         }
+    }
+
+    private void readMeasuredRows(PublishedManifest<RegionalManifest> version, boolean hasCurrentDeviceRows, Consumer<List<MeasuredRow>> output) {
+        int pageCount = version.manifest().pageCount();
+        runConcurrently(Math.ceilDiv(pageCount, PAGES_PER_CALL), CONCURRENT_CALLS_PER_CELL, callIndex -> {
+            int firstPageIndex = callIndex * PAGES_PER_CALL;
+            processPages(
+                    results.readMeasuredRows(version, firstPageIndex, Math.min(pageCount, firstPageIndex + PAGES_PER_CALL), hasCurrentDeviceRows),
+                    output);
+        });
+    }
+
+    private void readRows(PublishedManifest<RegionalManifest> version, Consumer<List<ResultRow>> output) {
+        runConcurrently(version.manifest().pageCount(), CONCURRENT_CALLS_PER_CELL, pageIndex -> processPages(results.readRows(version, pageIndex), output));
+    }
+
+    /** Decodes an answer on a worker, since the threads that wait for the network also serve requests. */
+    private <T> void processPages(Supplier<List<T>> decodeRows, Consumer<List<T>> output) {
+        workers.runTask(() -> output.accept(decodeRows.get()));
+    }
+
+    private static void runConcurrently(int taskCount, int concurrentCount, IntConsumer task) {
+        IntStream.range(0, taskCount).boxed()
+                .gather(Gatherers.mapConcurrent(concurrentCount, index -> {
+                    task.accept(index);
+                    return index;
+                }))
+                .forEach(_ -> {});
     }
 
     private List<PublishedManifest<RegionalManifest>> listNewestFirst(String region, MeterSource source) {
@@ -139,21 +183,8 @@ final class EventRows {
     }
 
     /** Before format version 4, a day-matching version has no control rows, so those of an earlier method have the controls' credit. */
-    private Stream<ResultRow> streamEarlierControls(List<PublishedManifest<RegionalManifest>> newestFirst) {
-        if (hasControlRows(newestFirst.getFirst())) {
-            return Stream.empty();
-        }
-        return newestFirst.stream()
-                .filter(EventRows::hasControlRows)
-                .limit(1)
-                .flatMap(this::streamRows)
-                .filter(row -> !row.participant().treated());
-    }
-
-    private Stream<ResultRow> streamRows(PublishedManifest<RegionalManifest> regional) {
-        return IntStream.range(0, regional.manifest().pageCount())
-                .mapToObj(page -> results.readRows(regional, page))
-                .flatMap(List::stream);
+    private static Optional<PublishedManifest<RegionalManifest>> findEarlierControls(List<PublishedManifest<RegionalManifest>> newestFirst) {
+        return hasControlRows(newestFirst.getFirst()) ? Optional.empty() : newestFirst.stream().filter(EventRows::hasControlRows).findFirst();
     }
 
     /** A row before method version 4 has no program. */

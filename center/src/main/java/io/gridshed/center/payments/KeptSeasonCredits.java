@@ -1,5 +1,7 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.settlement.results.ParallelMapper;
+
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.PaymentLedger;
@@ -50,7 +52,7 @@ record KeptSeasonCredits(CenterReplica replica) {
                 .orElseThrow(() -> ProblemType.REFUSED.createException(
                         "run=%d is not a ready run that follows lost runs".formatted(runNumber)));
         try {
-            var writer = new RunWriter(replica, run);
+            var writer = new RunWriter(replica, run, ParallelMapper.SEQUENTIAL);
             if (ledger.listRunItems(runNumber).stream().anyMatch(LedgerItem::getIsKept)) {
                 throw ProblemType.REFUSED.createException(
                         "An interrupted reconciliation has changed run=%d. Start another run.".formatted(runNumber));

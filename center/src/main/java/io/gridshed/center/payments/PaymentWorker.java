@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The leader's background work on the ledger. A new leader continues a run after its last complete item. */
-public record PaymentWorker(CenterReplica replica, ResultSource results) {
+public record PaymentWorker(CenterReplica replica, ResultSource results, RunResources resources) {
     public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(PaymentWorker.class);
@@ -42,7 +42,7 @@ public record PaymentWorker(CenterReplica replica, ResultSource results) {
 
     private void completeRun(RunRecord run) {
         try {
-            new RunAttempt(replica, results, run).completeRun();
+            new RunAttempt(replica, results, resources, run).completeRun();
         } catch (RunWriter.FencedException e) {
             LOG.info("A payment attempt has stopped: {}", e.getMessage());
         }

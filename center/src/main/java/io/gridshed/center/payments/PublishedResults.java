@@ -1,5 +1,9 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.proto.payments.MeasuredRow;
+import java.util.function.Supplier;
+
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.CellResultsClient;
@@ -10,15 +14,30 @@ import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
 
 /** Reads the center's result versions, and their rows from the regions. */
-public record PublishedResults(NodeContext context, CenterResults results) implements ResultSource {
+public record PublishedResults(NodeContext context, CenterReplica replica, CenterResults results) implements ResultSource {
     @Override
     public List<ResultVersion> listVersions(String eventId) {
         return results.getVersions(eventId);
     }
 
     @Override
-    public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
-        return CellResultsClient.connectToRegion(context, version.manifest().region())
-                .readRows(version, pageIndex);
+    public Supplier<List<ResultRow>> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
+        return connectToCell(version).readRows(version, pageIndex);
+    }
+
+    /** A row before method version 4 has no program, which only the center's directory can supply. */
+    @Override
+    public boolean hasMeasuredRows(PublishedManifest<RegionalManifest> version) {
+        return replica.isAtLeastVersion7() && version.manifest().parameters().resolveMethodVersion() >= 4;
+    }
+
+    @Override
+    public Supplier<List<MeasuredRow>> readMeasuredRows(
+            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows) {
+        return connectToCell(version).readMeasuredRows(version, firstPageIndex, endPageIndex, hasCurrentDeviceRows);
+    }
+
+    private CellResultsClient connectToCell(PublishedManifest<RegionalManifest> version) {
+        return CellResultsClient.connectToRegion(context, version.manifest().region());
     }
 }

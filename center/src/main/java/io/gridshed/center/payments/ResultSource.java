@@ -1,5 +1,8 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.proto.payments.MeasuredRow;
+import java.util.function.Supplier;
+
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultVersion;
@@ -11,6 +14,17 @@ public interface ResultSource {
     /** Returns the versions of the event's result, oldest first. */
     List<ResultVersion> listVersions(String eventId);
 
-    /** @throws io.grpc.StatusRuntimeException if the region does not answer, or has lost the rows */
-    List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex);
+    /**
+     * Returns a function that decodes the rows of a page.
+     *
+     * @throws io.grpc.StatusRuntimeException if the region does not answer, or has lost the rows
+     */
+    Supplier<List<ResultRow>> readRows(PublishedManifest<RegionalManifest> version, int pageIndex);
+
+    /** Returns whether {@link #readMeasuredRows} may be called. It is many times faster. */
+    boolean hasMeasuredRows(PublishedManifest<RegionalManifest> version);
+
+    /** As {@link #readRows}, for the output of {@link RowAttributor} on the pages before {@code endPageIndex}. */
+    Supplier<List<MeasuredRow>> readMeasuredRows(
+            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows);
 }

@@ -1,5 +1,7 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.settlement.payments.PaymentWorkspace;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -45,7 +47,8 @@ final class RunAttempt {
 
     private final CenterReplica replica;
     private final ResultSource results;
-    private final RunRecord run;
+    private final RunResources resources;
+ private final RunRecord run;
     private final RunWriter writer;
     private final PaymentLedger ledger;
     private final DeviceDirectory directory;
@@ -56,11 +59,12 @@ final class RunAttempt {
 
     private record PastEvent(String eventId, long startMillis, long endMillis, boolean wasCancelledBeforeStart) {}
 
-    RunAttempt(CenterReplica replica, ResultSource results, RunRecord run) {
+    RunAttempt(CenterReplica replica, ResultSource results, RunResources resources, RunRecord run) {
+ this.resources = resources;
         this.replica = replica;
         this.results = results;
         this.run = run;
-        writer = new RunWriter(replica, run);
+        writer = new RunWriter(replica, run, resources.workers());
         ledger = replica.readState(CenterState::getLedger);
         directory = replica.readState(CenterState::getDirectory);
         meters = replica.readState(CenterState::getMeters);
@@ -81,7 +85,11 @@ final class RunAttempt {
         if (unratedCount > 0) {
             addOmission("No program had a rate at the start of event_count=" + unratedCount + " events");
         }
-        coveredEvents.stream().skip(unratedCount).forEachOrdered(this::bookEvent);
+        coveredEvents.stream().skip(unratedCount).forEachOrdered(event -> {
+            try (PaymentWorkspace workspace = resources.openWorkspace()) {
+                bookEvent(event, workspace);
+            }
+        });
         bookSeasons(allEvents);
         writer.finishRun(omissions.build());
     }
@@ -110,7 +118,7 @@ final class RunAttempt {
         return replica.readState(state -> state.getEvents().listNewestEvents(beforeNumber, EVENT_PAGE_SIZE));
     }
 
-    private void bookEvent(PastEvent event) {
+    private void bookEvent(PastEvent event, PaymentWorkspace workspace) {
         List<ResultVersion> versions = results.listVersions(event.eventId);
         if (versions.isEmpty()) {
             if (!event.wasCancelledBeforeStart) {
@@ -118,7 +126,7 @@ final class RunAttempt {
             }
             return;
         }
-        var rows = new EventRows(results, directory, versions);
+        var rows = new EventRows(results, directory, versions, resources.workers(), workspace);
         LedgerItem.Builder item = LedgerItem.newBuilder()
                 .setEventId(event.eventId)
                 .setBasis(createBasis(event, versions.getLast(), rows))

@@ -1,5 +1,14 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.replication.AppliedEntry;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import io.gridshed.server.node.Futures;
+import java.util.Iterator;
+import io.gridshed.settlement.results.ParallelMapper;
+import io.gridshed.centerstate.PaymentLedger;
+
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.BoolValue;
@@ -24,13 +33,18 @@ import io.gridshed.settlement.payments.Entitlements;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Appends the steps of one attempt at a run. It has one small entry in flight at a time, so a cancel waits for at most that one. */
+/** Appends the steps of one attempt at a run. It has a few small entries in flight at a time, so a cancel waits for at most those. */
 final class RunWriter {
     private static final int MAX_BATCH_BYTES = 48 << 10;
     private static final int MAX_BATCH_PAGE_COUNT = 500;
 
-    private final CenterReplica replica;
+    private static final int MAX_IN_FLIGHT_BATCH_COUNT = 8;
+
+ private final CenterReplica replica;
+ private final ParallelMapper mapper;
     private final RunStep.Builder position;
+
+    private record BucketPage(LedgerPage page, LineTotals totals) {}
 
     /** A later run or attempt has replaced this one. */
     static final class FencedException extends RuntimeException {
@@ -42,7 +56,8 @@ final class RunWriter {
     }
 
     /** Claims {@code run}, which fences all earlier attempts. Afterwards this node's state has all of their items. */
-    RunWriter(CenterReplica replica, RunRecord run) {
+    RunWriter(CenterReplica replica, RunRecord run, ParallelMapper mapper) {
+ this.mapper = mapper;
         this.replica = replica;
         position = RunStep.newBuilder()
                 .setRunNumber(run.getRunNumber())
@@ -57,34 +72,22 @@ final class RunWriter {
     /** Books the differences between {@code booked} and {@code owed} as {@code item}, unless neither a line nor the basis has changed. */
     void writeItem(LedgerItem item, BookedEntitlements booked, Entitlements owed) {
         var buckets = new RoaringBitmap();
-        LineTotals.Builder totals = LineTotals.newBuilder();
-        PageList.Builder batch = PageList.newBuilder();
-        int batchBytes = 0;
-        for (int bucket : RoaringBitmap.or(booked.getBuckets(), owed.getBuckets())) {
-            List<LedgerLine> lines = booked.computeDifferences(owed, bucket);
-            if (lines.isEmpty()) {
-                continue;
-            }
-            if (item.getIsKept()) {
-                lines = lines.stream()
-                        .map(line -> line.toBuilder().clearAmountCents().build())
-                        .toList();
-            }
-            lines.forEach(line -> addLine(totals, line));
-            buckets.add(bucket);
-            ByteString content =
-                    LineList.newBuilder().addAllLines(lines).build().toByteString();
-            batch.addPages(LedgerPage.newBuilder().setBucket(bucket).setLines(content));
-            batchBytes += content.size();
-            if (batchBytes >= MAX_BATCH_BYTES || batch.getPagesCount() == MAX_BATCH_PAGE_COUNT) {
-                appendStep(position.clone().setPages(batch));
-                batch.clear();
-                batchBytes = 0;
+        LineTotals totals = LineTotals.getDefaultInstance();
+        var batches = new BatchSender();
+        boolean mayCompress = replica.isAtLeastVersion7();
+        Iterator<BucketPage> pages = mapper.mapInOrder(
+                        RoaringBitmap.or(booked.getBuckets(), owed.getBuckets()).stream().boxed(),
+                        bucket -> createPage(bucket, booked.computeDifferences(owed, bucket), item.getIsKept(), mayCompress))
+                .iterator();
+        while (pages.hasNext()) {
+            BucketPage next = pages.next();
+            if (next.totals.getLineCount() > 0) {
+                totals = PaymentLedger.addTotals(totals, next.totals);
+                buckets.add(next.page.getBucket());
+                batches.addPage(next.page);
             }
         }
-        if (batch.getPagesCount() > 0) {
-            appendStep(position.clone().setPages(batch));
-        }
+        batches.commitPages();
         if (!buckets.isEmpty()
                 || !booked.findNewestItem()
                         .orElse(LedgerItem.getDefaultInstance())
@@ -103,17 +106,63 @@ final class RunWriter {
     }
 
     private void appendStep(RunStep.Builder step) {
-        byte[] result = replica.appendEntry(CenterEntry.newBuilder().setRunStep(step));
-        if (!parseMessage(BoolValue.parser(), result, "The result of a run step")
-                .getValue()) {
-            throw new FencedException(step);
+        checkAccepted(replica.appendEntry(CenterEntry.newBuilder().setRunStep(step)));
+    }
+
+    private void checkAccepted(byte[] result) {
+        if (!parseMessage(BoolValue.parser(), result, "The result of a run step").getValue()) {
+            throw new FencedException(position);
         }
     }
 
-    private static void addLine(LineTotals.Builder totals, LedgerLine line) {
-        totals.setLineCount(totals.getLineCount() + 1).setAmountCents(totals.getAmountCents() + line.getAmountCents());
-        if (line.getAccountId().isEmpty()) {
-            totals.setNoAccountCents(totals.getNoAccountCents() + line.getAmountCents());
+    /** @param isPaid whether lost runs have paid the amounts */
+    private static BucketPage createPage(int bucket, List<LedgerLine> differences, boolean isPaid, boolean mayCompress) {
+        List<LedgerLine> lines = isPaid
+                ? differences.stream().map(line -> line.toBuilder().clearAmountCents().build()).toList()
+                : differences;
+        long amountCents = 0;
+        long noAccountCents = 0;
+        for (LedgerLine line : lines) {
+            amountCents += line.getAmountCents();
+            noAccountCents += line.getAccountId().isEmpty() ? line.getAmountCents() : 0;
+        }
+        return new BucketPage(
+                PaymentLedger.createPage(bucket, lines, mayCompress),
+                LineTotals.newBuilder().setLineCount(lines.size()).setAmountCents(amountCents).setNoAccountCents(noAccountCents).build());
+    }
+
+    /** Packs the pages of one item into entries. The log may apply those in any order. */
+    private final class BatchSender {
+        private final Deque<CompletableFuture<AppliedEntry>> appends = new ArrayDeque<>();
+        private final PageList.Builder batch = PageList.newBuilder();
+        private int batchBytes;
+
+        void addPage(LedgerPage page) {
+            batch.addPages(page);
+            batchBytes += page.getLines().size();
+            if (batchBytes >= MAX_BATCH_BYTES || batch.getPagesCount() == MAX_BATCH_PAGE_COUNT) {
+                sendBatch();
+            }
+        }
+
+        void commitPages() {
+            if (batch.getPagesCount() > 0) {
+                sendBatch();
+            }
+            awaitAppends(0);
+        }
+
+        private void sendBatch() {
+            awaitAppends(MAX_IN_FLIGHT_BATCH_COUNT - 1);
+            appends.addLast(replica.appendEntryAsync(CenterEntry.newBuilder().setRunStep(position.clone().setPages(batch))));
+            batch.clear();
+            batchBytes = 0;
+        }
+
+        private void awaitAppends(int maxRemainingCount) {
+            while (appends.size() > maxRemainingCount) {
+                checkAccepted(Futures.awaitResult(appends.removeFirst()).result());
+            }
         }
     }
 }

@@ -1,5 +1,13 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.server.node.BackgroundWorkers;
+import java.nio.file.Files;
+import io.gridshed.proto.payments.MeasuredRow;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -68,7 +76,8 @@ import java.util.stream.Stream;
 final class LedgerFixture implements ResultSource {
     static final Instant FIRST_DAY = Instant.parse("2026-07-01T17:00:00Z");
 
-    private static final ObjectMapper LENIENT_MAPPER = new ObjectMapper().findAndRegisterModules();
+    static final BackgroundWorkers WORKERS = BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
+ private static final ObjectMapper LENIENT_MAPPER = new ObjectMapper().findAndRegisterModules();
 
     final CenterReplica replica;
     final PaymentService payments;
@@ -90,6 +99,9 @@ final class LedgerFixture implements ResultSource {
     private final ListMultimap<String, ResultVersion> versions = ArrayListMultimap.create();
     private final Map<String, List<ResultRow>> rowsByHash = new HashMap<>();
     private final CenterStateMachine stateMachine;
+
+    /** The buffer holds a few rows, so most runs use their file. */
+    RunResources resources = new RunResources(WORKERS, /* bufferBytes= */ 100, LedgerFixture::openTemporaryFile);
 
     record RegionalRows(VerificationParameters parameters, List<ResultRow> rows) {}
 
@@ -203,7 +215,7 @@ final class LedgerFixture implements ResultSource {
     }
 
     void processRuns() {
-        new PaymentWorker(replica, this).processRuns();
+        new PaymentWorker(replica, this, resources).processRuns();
     }
 
     PaymentRun completeAndApproveRun(int endDayOffset) {
@@ -229,11 +241,31 @@ final class LedgerFixture implements ResultSource {
     }
 
     @Override
-    public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
+    public Supplier<List<ResultRow>> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
         if (unreachableRegions.contains(version.manifest().region())) {
             throw Status.UNAVAILABLE.asRuntimeException();
         }
-        return requireNonNull(rowsByHash.get(version.hash()));
+        return () -> requireNonNull(rowsByHash.get(version.hash()));
+    }
+
+    @Override
+    public boolean hasMeasuredRows(PublishedManifest<RegionalManifest> version) {
+        return false;
+    }
+
+    @Override
+    public Supplier<List<MeasuredRow>> readMeasuredRows(
+            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows) {
+        throw new UnsupportedOperationException();
+    }
+
+    static SeekableByteChannel openTemporaryFile() {
+        try {
+            return Files.newByteChannel(
+                    Files.createTempFile("ledger", null), StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void publishVersion(String eventId, BaselineMethod method, MeterSource source, String... rows) {

@@ -1,5 +1,7 @@
 package io.gridshed.center.payments;
 
+import io.gridshed.settlement.results.ParallelMapper;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -373,8 +375,8 @@ class PaymentRunTest {
     void rejectsTheStepsOfAnEarlierAttemptWhileTheRunIsOpen() {
         long runNumber = center.startRun(END_DAY);
         PaymentLedger ledger = center.replica.readState(CenterState::getLedger);
-        var deposed = new RunWriter(center.replica, ledger.getRun(runNumber));
-        var _ = new RunWriter(center.replica, ledger.getRun(runNumber));
+        var deposed = new RunWriter(center.replica, ledger.getRun(runNumber), ParallelMapper.SEQUENTIAL);
+ var _ = new RunWriter(center.replica, ledger.getRun(runNumber), ParallelMapper.SEQUENTIAL);
 
         assertThatThrownBy(() -> deposed.finishRun(Omissions.getDefaultInstance()))
                 .isInstanceOf(RunWriter.FencedException.class);

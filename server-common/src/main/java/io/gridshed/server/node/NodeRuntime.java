@@ -27,6 +27,8 @@ public interface NodeRuntime extends TaskThreads {
 
     ArchiveLimits getArchiveLimits();
 
+ BackgroundWorkers getBackgroundWorkers();
+
     /** See {@link RecordStorage#createOnDisk}. */
     RecordStorage createRecordStorage(Path directory);
 

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 /** The runtime of a real node. */
 final class SystemRuntime implements NodeRuntime {
     private final SecureRandom random = new SecureRandom();
+    private final BackgroundWorkers backgroundWorkers = BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
 
     /** Platform threads are preempted, so requests that occupy every carrier of virtual threads delay no task. */
     @Override
@@ -66,6 +67,11 @@ final class SystemRuntime implements NodeRuntime {
     @Override
     public RecordStorage createRecordStorage(Path directory) {
         return RecordStorage.createOnDisk(directory, this::haltNode);
+    }
+
+    @Override
+    public BackgroundWorkers getBackgroundWorkers() {
+        return backgroundWorkers;
     }
 
     @Override

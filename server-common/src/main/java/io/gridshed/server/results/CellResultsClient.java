@@ -1,5 +1,12 @@
 package io.gridshed.server.results;
 
+import io.gridshed.server.results.proto.MeasuredRowsRequest;
+
+import io.gridshed.proto.payments.MeasuredRow;
+import io.gridshed.proto.payments.MeasuredRowList;
+import java.util.function.Supplier;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
+
 import java.util.function.BiFunction;
 import io.grpc.StatusRuntimeException;
 import java.util.UUID;
@@ -111,16 +118,31 @@ public final class CellResultsClient {
         return callRegion(LIST_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listNewVersions(request));
     }
 
-    /** Fails with NOT_FOUND if the region has lost {@code version}. */
-    public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
-        var request = ReadPageRequest.newBuilder()
+    /** Returns a function that decodes the answer. Fails with NOT_FOUND if the cell has lost {@code version}. */
+    public Supplier<List<ResultRow>> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
+        ByteString content = readPageJson(createPageRequest(version, pageIndex));
+        return () -> ResultEncoding.decompressJson(content, ResultResponses.Rows.class).rows();
+    }
+
+    /** As {@link #readRows}, for what a payment run needs of the pages before {@code endPageIndex}. It needs cluster version 7. */
+    public Supplier<List<MeasuredRow>> readMeasuredRows(
+            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows) {
+        var request = MeasuredRowsRequest.newBuilder()
+                .setFirstPage(createPageRequest(version, firstPageIndex))
+                .setEndPageIndex(endPageIndex)
+                .setHasCurrentDeviceRows(hasCurrentDeviceRows)
+                .build();
+        ByteString content = callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.readMeasuredRows(request)).getContent();
+        return () -> parseMessage(MeasuredRowList.parser(), ResultEncoding.decompressBytes(content), "The measured rows").getRowsList();
+    }
+
+    private static ReadPageRequest createPageRequest(PublishedManifest<RegionalManifest> version, int pageIndex) {
+        return ReadPageRequest.newBuilder()
                 .setEventId(version.manifest().eventId())
                 .setVersion(version.manifest().version())
                 .setExpectedHash(version.hash())
                 .setPageIndex(pageIndex)
                 .build();
-        return ResultEncoding.decompressJson(readPageJson(request), ResultResponses.Rows.class)
-                .rows();
     }
 
     ByteString readPageJson(ReadPageRequest request) {

@@ -1,38 +1,78 @@
 package io.gridshed.settlement.payments;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.LongUnaryOperator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Divides an integer in proportion to weights, by the largest remainder method. */
+/**
+ * Divides an integer in proportion to weights, by the largest remainder method. The shares sum to the total, and each is less than 1
+ * from its exact value. Of equal remainders, the earliest are rounded up. It needs only how often each weight occurs. Immutable.
+ */
 final class Apportionment {
-    private Apportionment() {}
+    private final Long2LongMap sharesByWeight = new Long2LongOpenHashMap();
 
-    /**
-     * Returns shares whose sum is {@code total}, each less than 1 from its exact value. Of equal remainders, the lowest index is
-     * rounded up first. No argument is negative, and a positive {@code total} needs a positive weight.
-     */
-    static long[] divideTotal(long total, long[] weights) {
-        long[] shares = new long[weights.length];
+    /** The weights with the least remainder that is rounded up, of which only the first {@link #roundedTieCount} occurrences are. */
+    private final LongSet tiedWeights = new LongOpenHashSet();
+
+    private long roundedTieCount;
+
+    /** No value is negative, and a positive {@code total} needs a positive weight. */
+    Apportionment(long total, Long2LongMap countsByWeight) {
         if (total == 0) {
-            return shares;
+            return;
         }
-        BigInteger weightSum = BigInteger.valueOf(Arrays.stream(weights).reduce(0, Math::addExact));
-        long[] remainders = new long[weights.length];
-        for (int index = 0; index < weights.length; index++) {
-            BigInteger[] division = BigInteger.valueOf(total)
-                    .multiply(BigInteger.valueOf(weights[index]))
-                    .divideAndRemainder(weightSum);
-            shares[index] = division[0].longValueExact();
-            remainders[index] = division[1].longValueExact();
+        BigInteger weightSum = BigInteger.valueOf(sumWeights(countsByWeight));
+        NavigableMap<Long, LongList> weightsByRemainder = new TreeMap<>();
+        long undividedCount = total;
+        for (long weight : countsByWeight.keySet().toLongArray()) {
+            BigInteger[] division = BigInteger.valueOf(total).multiply(BigInteger.valueOf(weight)).divideAndRemainder(weightSum);
+            sharesByWeight.put(weight, division[0].longValueExact());
+            undividedCount -= division[0].longValueExact() * countsByWeight.get(weight);
+            weightsByRemainder.computeIfAbsent(division[1].longValueExact(), _ -> new LongArrayList()).add(weight);
         }
-        int[] order = IntStream.range(0, weights.length).toArray();
-        IntArrays.stableSort(order, (first, second) -> Long.compare(remainders[second], remainders[first]));
-        long undividedCount = total - Arrays.stream(shares).sum();
-        for (int rank = 0; rank < undividedCount; rank++) {
-            shares[order[rank]]++;
+        for (LongList weights : weightsByRemainder.descendingMap().values()) {
+            long count = weights.longStream().map(countsByWeight).sum();
+            if (count > undividedCount) {
+                tiedWeights.addAll(weights);
+                roundedTieCount = undividedCount;
+                break;
+            }
+            weights.forEach((long weight) -> sharesByWeight.mergeLong(weight, 1, Long::sum));
+            undividedCount -= count;
         }
-        return shares;
+    }
+
+    static long[] divideTotal(long total, long[] weights) {
+        var countsByWeight = new Long2LongOpenHashMap(weights.length);
+        Arrays.stream(weights).forEach(weight -> countsByWeight.addTo(weight, 1));
+        return Arrays.stream(weights).map(new Apportionment(total, countsByWeight).createDivider(0)).toArray();
+    }
+
+    static long sumWeights(Long2LongMap countsByWeight) {
+        return countsByWeight.long2LongEntrySet().stream()
+                .mapToLong(entry -> Math.multiplyExact(entry.getLongKey(), entry.getLongValue()))
+                .reduce(0, Math::addExact);
+    }
+
+    /** Returns whether the share of {@code weight} depends on its position. */
+    boolean isTied(long weight) {
+        return tiedWeights.contains(weight);
+    }
+
+    /** Returns a function that maps consecutive weights to their shares, after {@code precedingTieCount} tied weights. */
+    LongUnaryOperator createDivider(long precedingTieCount) {
+        long[] tieCount = {precedingTieCount};
+        return weight -> sharesByWeight.get(weight) + (isTied(weight) && tieCount[0]++ < roundedTieCount ? 1 : 0);
     }
 }

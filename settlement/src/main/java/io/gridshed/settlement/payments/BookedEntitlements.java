@@ -66,8 +66,10 @@ public final class BookedEntitlements implements Entitlements {
         Map<LedgerLine, LedgerLine> unmatched = indexLines(bucket);
         List<LedgerLine> differences = new ArrayList<>();
         for (LedgerLine line : owed.listLines(bucket)) {
-            LedgerLine booked = requireNonNullElse(unmatched.remove(line), LedgerLine.getDefaultInstance());
-            if (!line.toBuilder()
+            LedgerLine booked = unmatched.remove(line);
+            if (booked == null) {
+                differences.add(line.toBuilder().setAmountCents(sumCents(line)).build());
+            } else if (!line.toBuilder()
                     .setAmountCents(booked.getAmountCents())
                     .build()
                     .equals(booked)) {

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
-/** What the homes are owed for one event or season. It is read by hash bucket, which bounds the lines that are objects at one time. */
+/** What the homes are owed for one event or season. It is read by hash bucket, which bounds the lines that are objects at one time.
+ * Several threads may read it at once. */
 public interface Entitlements {
     /** Orders lines by their key. */
     Comparator<LedgerLine> KEY_ORDER = Comparator.comparing(LedgerLine::getHomeId)

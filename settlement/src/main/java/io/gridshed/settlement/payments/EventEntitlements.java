@@ -1,5 +1,12 @@
 package io.gridshed.settlement.payments;
 
+import java.util.HashSet;
+import io.gridshed.proto.payments.LineList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.function.LongUnaryOperator;
+import io.gridshed.centerstate.PaymentLedger;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -22,50 +29,66 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Divides each program's verified Wh, and their price, among its homes in proportion to their positive measurements. A floor on
- * each measurement alone would pay for noise. Every eligible home of either arm also gets the credit per event.
+ * each measurement alone would pay for noise. Every eligible home of either arm also gets the credit per event. Thread-safe.
  */
 public final class EventEntitlements implements Entitlements {
     /** Wh times micro-USD per kWh is in units of 10^-7 cents. */
     private static final int PRODUCT_SCALE = 7;
 
     private final HomeMeasurements measurements;
-    private final Map<String, Division> divisionsByProgram = new TreeMap<>();
+
+    /** The lines without their amounts. Ties are broken in this order: by bucket, and then by home. */
+    private final BucketStore measuredLines;
+
+    private final Map<String, ProgramSums> sumsByProgram = new TreeMap<>();
+    private final Map<String, Division> divisionsByProgram = new HashMap<>();
     private final List<ProgramPool> pools = new ArrayList<>();
     private final Map<String, Integer> unmeasuredCounts = new TreeMap<>();
     private long estimatedHomeCount;
 
-    /** The homes of one program, in order of bucket and identifier. */
-    private static final class Division {
-        private final LongArrayList weights = new LongArrayList();
-        private final Map<Integer, Integer> firstIndexesByBucket = new HashMap<>();
-        private long verifiedWh;
-        private long[] creditedWh = {};
-        private long[] energyCents = {};
+    private static final class ProgramSums {
+        final Long2LongOpenHashMap countsByWeight = new Long2LongOpenHashMap();
+        long verifiedWh;
+        int unmeasuredCount;
+
+        void addSums(ProgramSums other) {
+            other.countsByWeight.long2LongEntrySet().fastForEach(entry -> countsByWeight.addTo(entry.getLongKey(), entry.getLongValue()));
+            verifiedWh += other.verifiedWh;
+            unmeasuredCount += other.unmeasuredCount;
+        }
     }
+
+    private record BucketSums(Map<String, ProgramSums> sumsByProgram, long estimatedHomeCount) {}
+
+    /** The numbers of one program's tied weights in the two apportionments. */
+    private record TieCounts(long energyCount, long centCount) {
+        static final TieCounts NONE = new TieCounts(0, 0);
+
+        TieCounts addCounts(TieCounts other) {
+            return new TieCounts(energyCount + other.energyCount, centCount + other.centCount);
+        }
+    }
+
+    /** @param precedingTies by the buckets that have ties, the ties of all lower buckets */
+    private record Division(Apportionment energy, Apportionment cents, Map<Integer, TieCounts> precedingTies) {}
+
+    private record Dividers(LongUnaryOperator energy, LongUnaryOperator cents, long eventCents) {}
 
     public EventEntitlements(HomeMeasurements measurements) {
         this.measurements = measurements;
-        for (int bucket : measurements.getBuckets()) {
-            List<HomeLine> homes = measurements.listHomes(bucket);
-            estimatedHomeCount += homes.stream()
-                    .filter(HomeLine::isEstimated)
-                    .map(home -> home.line().getHomeId())
-                    .distinct()
-                    .count();
-            for (HomeLine measured : homes) {
-                LedgerLine home = measured.line();
-                if (measured.isUnmeasured()
-                        && measurements.getRate(home.getProgram()).getMicroUsdPerKwh() > 0) {
-                    unmeasuredCounts.merge(home.getProgram(), 1, Integer::sum);
-                }
-                Division division = divisionsByProgram.computeIfAbsent(home.getProgram(), _ -> new Division());
-                division.firstIndexesByBucket.putIfAbsent(bucket, division.weights.size());
-                division.weights.add(Math.max(0, home.getMeasuredWh()));
-                division.verifiedWh += home.getMeasuredWh();
-            }
-        }
-        divisionsByProgram.forEach(
-                (program, division) -> pools.add(dividePool(measurements.getRate(program), division)));
+        PaymentWorkspace workspace = measurements.getWorkspace();
+        measuredLines = new BucketStore(workspace);
+        workspace.mapper.mapInOrder(measurements.getBuckets().stream().boxed(), this::sumBucket).forEachOrdered(bucket -> {
+            estimatedHomeCount += bucket.estimatedHomeCount;
+            bucket.sumsByProgram.forEach((program, sums) -> sumsByProgram.computeIfAbsent(program, _ -> new ProgramSums()).addSums(sums));
+        });
+        sumsByProgram.forEach(this::dividePool);
+        Map<String, TieCounts> totalTies = new HashMap<>();
+        workspace.mapper.mapInOrder(getBuckets().stream().boxed(), bucket -> Map.entry(bucket, countTies(bucket)))
+                .forEachOrdered(bucket -> bucket.getValue().forEach((program, ties) -> {
+                    getDivision(program).precedingTies.put(bucket.getKey(), totalTies.getOrDefault(program, TieCounts.NONE));
+                    totalTies.merge(program, ties, TieCounts::addCounts);
+                }));
     }
 
     public List<ProgramPool> getPools() {
@@ -84,43 +107,93 @@ public final class EventEntitlements implements Entitlements {
 
     @Override
     public RoaringBitmap getBuckets() {
-        return measurements.getBuckets();
+        return measuredLines.getBuckets();
     }
 
     @Override
     public List<LedgerLine> listLines(int bucket) {
-        Multiset<String> listedPrograms = HashMultiset.create();
+        Map<String, Dividers> dividersByProgram = new HashMap<>();
         List<LedgerLine> lines = new ArrayList<>();
-        for (LedgerLine home : Lists.transform(measurements.listHomes(bucket), HomeLine::line)) {
-            Division division = requireNonNull(divisionsByProgram.get(home.getProgram()));
-            int index = requireNonNull(division.firstIndexesByBucket.get(bucket))
-                    + listedPrograms.add(home.getProgram(), 1);
+        for (LedgerLine home : readLines(bucket)) {
+            Dividers dividers = dividersByProgram.computeIfAbsent(home.getProgram(), program -> createDividers(program, bucket));
             lines.add(home.toBuilder()
-                    .setCreditedWh(division.creditedWh[index])
-                    .setEnergyCents(division.energyCents[index])
-                    .setCreditCents(
-                            home.getIsIneligible()
-                                    ? 0
-                                    : measurements.getRate(home.getProgram()).getEventCents())
+                    .setCreditedWh(dividers.energy.applyAsLong(getWeight(home)))
+                    .setEnergyCents(dividers.cents.applyAsLong(getWeight(home)))
+                    .setCreditCents(home.getIsIneligible() ? 0 : dividers.eventCents)
                     .build());
         }
         return lines;
     }
 
-    private static ProgramPool dividePool(Rate rate, Division division) {
-        long payableWh = Math.max(0, division.verifiedWh);
+    private BucketSums sumBucket(int bucket) {
+        Map<String, ProgramSums> bucketSums = new HashMap<>();
+        Set<String> estimatedHomeIds = new HashSet<>();
+        LineList.Builder lines = LineList.newBuilder();
+        for (HomeLine measured : measurements.listHomes(bucket)) {
+            LedgerLine home = measured.line();
+            ProgramSums sums = bucketSums.computeIfAbsent(home.getProgram(), _ -> new ProgramSums());
+            sums.countsByWeight.addTo(getWeight(home), 1);
+            sums.verifiedWh += home.getMeasuredWh();
+            sums.unmeasuredCount += measured.isUnmeasured() ? 1 : 0;
+            if (measured.isEstimated()) {
+                estimatedHomeIds.add(home.getHomeId());
+            }
+            lines.addLines(home);
+        }
+        measuredLines.appendBytes(new int[] {bucket}, new byte[][] {lines.build().toByteArray()});
+        return new BucketSums(bucketSums, estimatedHomeIds.size());
+    }
+
+    private void dividePool(String program, ProgramSums sums) {
+        long microUsdPerKwh = measurements.getRate(program).getMicroUsdPerKwh();
+        if (sums.unmeasuredCount > 0 && microUsdPerKwh > 0) {
+            unmeasuredCounts.put(program, sums.unmeasuredCount);
+        }
+        long payableWh = Math.max(0, sums.verifiedWh);
         long cents = BigDecimal.valueOf(payableWh)
-                .multiply(BigDecimal.valueOf(rate.getMicroUsdPerKwh(), PRODUCT_SCALE))
+                .multiply(BigDecimal.valueOf(microUsdPerKwh, PRODUCT_SCALE))
                 .setScale(0, RoundingMode.HALF_UP)
                 .longValueExact();
-        long[] weights = division.weights.toLongArray();
-        division.creditedWh = Apportionment.divideTotal(payableWh, weights);
-        division.energyCents = Apportionment.divideTotal(cents, weights);
-        return ProgramPool.newBuilder()
-                .setProgram(rate.getProgram())
-                .setVerifiedWh(division.verifiedWh)
-                .setPositiveWh(Arrays.stream(weights).sum())
+        divisionsByProgram.put(program, new Division(
+                new Apportionment(payableWh, sums.countsByWeight), new Apportionment(cents, sums.countsByWeight), new HashMap<>()));
+        pools.add(ProgramPool.newBuilder()
+                .setProgram(program)
+                .setVerifiedWh(sums.verifiedWh)
+                .setPositiveWh(Apportionment.sumWeights(sums.countsByWeight))
                 .setEnergyCents(cents)
-                .build();
+                .build());
+    }
+
+    private Map<String, TieCounts> countTies(int bucket) {
+        Map<String, TieCounts> tiesByProgram = new HashMap<>();
+        for (LedgerLine home : readLines(bucket)) {
+            Division division = getDivision(home.getProgram());
+            var ties = new TieCounts(division.energy.isTied(getWeight(home)) ? 1 : 0, division.cents.isTied(getWeight(home)) ? 1 : 0);
+            if (!ties.equals(TieCounts.NONE)) {
+                tiesByProgram.merge(home.getProgram(), ties, TieCounts::addCounts);
+            }
+        }
+        return tiesByProgram;
+    }
+
+    private Dividers createDividers(String program, int bucket) {
+        Division division = getDivision(program);
+        TieCounts preceding = division.precedingTies.getOrDefault(bucket, TieCounts.NONE);
+        return new Dividers(
+                division.energy.createDivider(preceding.energyCount),
+                division.cents.createDivider(preceding.centCount),
+                measurements.getRate(program).getEventCents());
+    }
+
+    private Division getDivision(String program) {
+        return requireNonNull(divisionsByProgram.get(program));
+    }
+
+    private List<LedgerLine> readLines(int bucket) {
+        return PaymentLedger.parseLines(measuredLines.readBucket(bucket));
+    }
+
+    private static long getWeight(LedgerLine home) {
+        return Math.max(0, home.getMeasuredWh());
     }
 }

@@ -1,5 +1,10 @@
 package io.gridshed.settlement.payments;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
@@ -33,7 +38,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Sums the result rows of one event by home and program. It keeps them serialized, at about 30 bytes each. Not thread-safe. */
+/** Sums the result rows of one event by home and program. It keeps them serialized in its workspace, at about 30 bytes each. Thread-safe. */
 public final class HomeMeasurements {
     private static final String DEVICE_PREFIX = "device:";
 
@@ -41,8 +46,10 @@ public final class HomeMeasurements {
     private final String defaultProgram;
 
     private final Map<String, Rate> ratesByProgram;
-    private final SortedSet<String> unratedPrograms = new TreeSet<>();
-    private final Map<Integer, ByteArrayOutputStream> rowsByBucket = new HashMap<>();
+    private final PaymentWorkspace workspace;
+    private final BucketStore rowsByBucket;
+    private final Map<Integer, Set<String>> unratedProgramsBySource = new ConcurrentHashMap<>();
+    private final Set<Integer> discardedSources = ConcurrentHashMap.newKeySet();
 
     /**
      * @param isUnmeasured whether the home was treated, and the program's source has no reading for that
@@ -51,6 +58,12 @@ public final class HomeMeasurements {
     record HomeLine(LedgerLine line, boolean isUnmeasured, boolean isEstimated) {}
 
     public HomeMeasurements(List<Rate> rates, String defaultProgram) {
+        this(rates, defaultProgram, PaymentWorkspace.createInMemory());
+    }
+
+    public HomeMeasurements(List<Rate> rates, String defaultProgram, PaymentWorkspace workspace) {
+        this.workspace = workspace;
+        rowsByBucket = new BucketStore(workspace);
         this.defaultProgram = defaultProgram;
         ratesByProgram = Maps.uniqueIndex(rates, Rate::getProgram);
     }
@@ -67,100 +80,34 @@ public final class HomeMeasurements {
                 : Optional.empty();
     }
 
-    /** @param isMeasured whether {@code row} has an interval with a reading and a baseline */
-    public void addDeviceRow(ResultRow row, String program, boolean isMeasured) {
-        addDeviceRow(row, program, isMeasured, LongUnaryOperator.identity());
+    /** Returns an attributor whose rows are added at once. */
+    public RowAttributor createAttributor() {
+        return new RowAttributor(this::addRow);
     }
 
-    /** @param scaleShed converts the row's shed to its weight among the home's programs; see {@link ShedScale} */
-    public void addDeviceRow(ResultRow row, String program, boolean isMeasured, LongUnaryOperator scaleShed) {
-        Participant device = row.participant();
-        MeasuredRow common = MeasuredRow.newBuilder()
-                .setIsMeasured(isMeasured)
-                .setIsIneligible(!device.earnsCredits())
-                .setHasMissingReadings(device.treated() && (!isMeasured || row.missingIntervalCount() > 0))
-                .build();
-        addParticipant(
-                device,
-                program,
-                common.toBuilder()
-                        .setShedWh(row.computeOwnShedWh())
-                        .setScaledShedWh(scaleShed.applyAsLong(row.computeOwnShedWh()))
-                        .setHasTreatedDeviceRow(device.treated())
-                        .setEarnsCredits(device.earnsCredits()));
-        for (OtherHome other : device.resolveOtherHomes()) {
-            addOtherHome(
-                    device,
-                    other,
-                    common.toBuilder()
-                            .setShedWh(other.shedWh())
-                            .setScaledShedWh(scaleShed.applyAsLong(other.shedWh()))
-                            .setHasTreatedDeviceRow(other.treated())
-                            .setEarnsCredits(device.earnsCredits() || !other.treated())
-                            .setHasJoined(other.treated() && !other.homeId().equals(device.homeId())));
+    /** @param sourceNumber positive; see {@link #discardRows} */
+    public void addRows(int sourceNumber, List<MeasuredRow> rows) {
+        var buckets = new IntArrayList(rows.size());
+        List<byte[]> contents = new ArrayList<>(rows.size());
+        for (MeasuredRow row : rows) {
+            String program = row.getProgram().isEmpty() && !row.getIsPremises() ? defaultProgram : row.getProgram();
+            if (row.getIsPremises() || ratesByProgram.containsKey(program)) {
+                buckets.add(PaymentLedger.computeBucket(row.getHomeId()));
+                // Concatenated messages parse as one, with all elements of their repeated field.
+                contents.add(MeasuredRowList.newBuilder()
+                        .addRows(row.toBuilder().setProgram(program).setSourceNumber(sourceNumber))
+                        .build()
+                        .toByteArray());
+            } else {
+                unratedProgramsBySource.computeIfAbsent(sourceNumber, _ -> ConcurrentHashMap.newKeySet()).add(program);
+            }
         }
+        rowsByBucket.appendBytes(buckets.toIntArray(), contents.toArray(byte[][]::new));
     }
 
-    /** As {@link #addDeviceRow}. The row also makes its homes take part, since it can be newer than the device rows. */
-    public void addPremisesRow(ResultRow row, String program, boolean isMeasured) {
-        addPremisesRow(row, program, isMeasured, /* hasCurrentDeviceRows= */ false);
-    }
-
-    /** @param hasCurrentDeviceRows whether the region's device rows cover every occurrence of {@code row}, and so decide the credits */
-    public void addPremisesRow(ResultRow row, String program, boolean isMeasured, boolean hasCurrentDeviceRows) {
-        MeasuredRow common =
-                MeasuredRow.newBuilder().setEarnsCredits(!hasCurrentDeviceRows).build();
-        Participant home = row.participant();
-        addParticipant(
-                home, program, common.toBuilder().setHasTreatedDeviceRow(home.treated() && home.otherHomes() != null));
-        home.resolveOtherHomes()
-                .forEach(
-                        other -> addOtherHome(home, other, common.toBuilder().setHasTreatedDeviceRow(other.treated())));
-        if (home.treated()) {
-            addRow(MeasuredRow.newBuilder()
-                    .setHomeId(resolveHomeId(home.homeId(), home.deviceId()))
-                    .setIsPremises(true)
-                    .setIsShared(home.hasSharedMeter())
-                    .setIsMeasured(isMeasured)
-                    .setHasMissingReadings(row.flags().contains(ResultFlag.MISSING_READINGS))
-                    .setShedWh(row.shedWh()));
-        }
-    }
-
-    /** Lets {@link #applySources} match the intervals of a home's rows. Call it for each added row of either source. */
-    public void addMissedRelease(ResultRow row, String program, VerificationParameters parameters) {
-        MissedRelease missed = row.missedRelease();
-        Participant participant = row.participant();
-        if (missed == null || !participant.treated()) {
-            return;
-        }
-        MeasuredRow.Builder part =
-                MeasuredRow.newBuilder().setHomeId(resolveHomeId(participant.homeId(), participant.deviceId()));
-        if (parameters.resolveSource() == MeterSource.PREMISES) {
-            missed.unsettledIntervals().stream()
-                    .flatMapToInt(range -> IntStream.range(range.start(), range.end()))
-                    .forEach(offset -> part.addUnsettledStartSeconds(
-                            parameters.computeIntervalStart(offset).getEpochSecond()));
-            addRow(part.setIsPremises(true));
-        } else if (row.computeOwnShedWh() == row.shedWh()) {
-            // Otherwise the device has changed its home or program, and these intervals can be the later one's.
-            missed.intervalSheds()
-                    .forEach(shed -> part.addMissedReleaseShedWh(shed.shedWh())
-                            .addMissedReleaseStartSeconds(parameters
-                                    .computeIntervalStart(shed.offset())
-                                    .getEpochSecond()));
-            addProgramRow(program, part);
-        }
-    }
-
-    /** Moves the rows of {@code other}, which has the same rates, to this object. */
-    public void addMeasurements(HomeMeasurements other) {
-        unratedPrograms.addAll(other.unratedPrograms);
-        other.rowsByBucket.forEach((bucket, rows) -> rowsByBucket.merge(bucket, rows, (own, added) -> {
-            own.writeBytes(added.toByteArray());
-            return own;
-        }));
-        other.rowsByBucket.clear();
+    /** Ignores all earlier and later rows of a source that could be read only in part. */
+    public void discardRows(int sourceNumber) {
+        discardedSources.add(sourceNumber);
     }
 
     /**
@@ -169,12 +116,12 @@ public final class HomeMeasurements {
      */
     public void keepBookedHomes(Entitlements booked, Predicate<String> isInUnreadRegion) {
         for (int bucket : booked.getBuckets()) {
-            Map<String, List<MeasuredRow>> rowsByHomeId = readRows(bucket);
+            Set<String> homeIds = readRows(bucket).stream().map(MeasuredRow::getHomeId).collect(Collectors.toSet());
             booked.listLines(bucket).stream()
                     .filter(line ->
-                            !rowsByHomeId.containsKey(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId()))
+                            !homeIds.contains(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId()))
                     .forEach(line ->
-                            addProgramRow(line.getProgram(), convertLine(line).setIsBooked(true)));
+                            addRow(convertLine(line).setIsBooked(true)));
         }
     }
 
@@ -183,16 +130,16 @@ public final class HomeMeasurements {
         for (int bucket : booked.getBuckets()) {
             booked.listLines(bucket).stream()
                     .filter(line -> homeIdFilter.test(line.getHomeId()))
-                    .forEach(line -> addProgramRow(
-                            line.getProgram(), convertLine(line).clearShedWh().setLostShedWh(line.getMeasuredWh())));
+                    .forEach(line -> addRow(convertLine(line).clearShedWh().setLostShedWh(line.getMeasuredWh())));
         }
     }
 
     private static MeasuredRow.Builder convertLine(LedgerLine line) {
         return MeasuredRow.newBuilder()
                 .setHomeId(line.getHomeId())
+                .setProgram(line.getProgram())
                 .setIsTreated(line.getParticipation() == Participation.PARTICIPATION_TREATED)
-                .setIsMeasured(true)
+                .setIsMeasured(line.getParticipation() == Participation.PARTICIPATION_TREATED)
                 .setEarnsCredits(!line.getIsIneligible())
                 .setIsIneligible(line.getIsIneligible())
                 .setShedWh(line.getMeasuredWh());
@@ -200,7 +147,13 @@ public final class HomeMeasurements {
 
     /** Returns the programs that took part without a rate, and so are paid nothing. */
     public SortedSet<String> getUnratedPrograms() {
-        return unratedPrograms;
+        return Maps.filterKeys(unratedProgramsBySource, source -> !discardedSources.contains(source)).values().stream()
+                .flatMap(Set::stream)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    PaymentWorkspace getWorkspace() {
+        return workspace;
     }
 
     Rate getRate(String program) {
@@ -208,24 +161,46 @@ public final class HomeMeasurements {
     }
 
     RoaringBitmap getBuckets() {
-        return RoaringBitmap.bitmapOfUnordered(Ints.toArray(rowsByBucket.keySet()));
+        return rowsByBucket.getBuckets();
     }
 
     /** Returns one line for each home and program, in that order, with its participation and {@code measured_wh}. */
     List<HomeLine> listHomes(int bucket) {
-        return readRows(bucket).values().stream()
-                .flatMap(rows -> applySources(rows).stream())
-                .toList();
+        List<MeasuredRow> rows = readRows(bucket);
+        rows.sort(Comparator.comparing(MeasuredRow::getHomeId));
+        List<HomeLine> lines = new ArrayList<>();
+        for (int start = 0, end = 1; start < rows.size(); end++) {
+            if (end == rows.size() || !rows.get(end).getHomeId().equals(rows.get(start).getHomeId())) {
+                addHomeLines(rows.subList(start, end), lines);
+                start = end;
+            }
+        }
+        return lines;
     }
 
-    private Map<String, List<MeasuredRow>> readRows(int bucket) {
-        ByteArrayOutputStream rows = rowsByBucket.get(bucket);
-        return rows == null
-                ? Map.of()
-                : parseMessage(MeasuredRowList.parser(), rows.toByteArray(), "The rows of a bucket")
-                        .getRowsList()
-                        .stream()
-                        .collect(Collectors.groupingBy(MeasuredRow::getHomeId, TreeMap::new, Collectors.toList()));
+    private List<MeasuredRow> readRows(int bucket) {
+        List<MeasuredRow> rows = new ArrayList<>(
+                parseMessage(MeasuredRowList.parser(), rowsByBucket.readBucket(bucket), "The rows of a bucket").getRowsList());
+        if (!discardedSources.isEmpty()) {
+            rows.removeIf(row -> discardedSources.contains(row.getSourceNumber()));
+        }
+        return rows;
+    }
+
+    /** Most homes have one program, which is paid from device meters. Their line is the sum of their rows. */
+    private void addHomeLines(List<MeasuredRow> rows, List<HomeLine> lines) {
+        MeasuredRow sum = null;
+        for (MeasuredRow row : rows) {
+            if (row.getIsPremises()
+                    || row.getIsBooked()
+                    || getRate(row.getProgram()).getIsPremisesSource()
+                    || (sum != null && !sum.getProgram().equals(row.getProgram()))) {
+                lines.addAll(applySources(rows));
+                return;
+            }
+            sum = sum == null ? row : mergeRows(sum, row);
+        }
+        lines.add(createLine(requireNonNull(sum), sum.getShedWh(), sum.getIsMeasured(), /* isEstimated= */ false));
     }
 
     /**
@@ -329,35 +304,8 @@ public final class HomeMeasurements {
                 isEstimated);
     }
 
-    private void addParticipant(Participant participant, String program, MeasuredRow.Builder row) {
-        addProgramRow(
-                program,
-                row.setHomeId(resolveHomeId(participant.homeId(), participant.deviceId()))
-                        .setIsTreated(participant.treated()));
-    }
-
-    private void addOtherHome(Participant participant, OtherHome other, MeasuredRow.Builder row) {
-        addProgramRow(
-                other.program(),
-                row.setHomeId(resolveHomeId(other.homeId(), participant.deviceId()))
-                        .setIsTreated(other.treated()));
-    }
-
-    private void addProgramRow(String program, MeasuredRow.Builder row) {
-        row.setProgram(program.isEmpty() ? defaultProgram : program)
-                .setIsMeasured(row.getIsMeasured() && row.getIsTreated());
-        if (ratesByProgram.containsKey(row.getProgram())) {
-            addRow(row);
-        } else {
-            unratedPrograms.add(row.getProgram());
-        }
-    }
-
-    /** Concatenated messages parse as one, with all elements of their repeated field. */
     private void addRow(MeasuredRow.Builder row) {
-        rowsByBucket
-                .computeIfAbsent(PaymentLedger.computeBucket(row.getHomeId()), _ -> new ByteArrayOutputStream())
-                .writeBytes(MeasuredRowList.newBuilder().addRows(row).build().toByteArray());
+        addRows(/* sourceNumber= */ 0, List.of(row.build()));
     }
 
     /** A merge sets each flag that either row has. */

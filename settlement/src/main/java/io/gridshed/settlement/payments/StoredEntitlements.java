@@ -29,6 +29,6 @@ public final class StoredEntitlements implements Entitlements {
     @Override
     public List<LedgerLine> listLines(int bucket) {
         ByteArrayOutputStream lines = linesByBucket.get(bucket);
-        return lines == null ? List.of() : PaymentLedger.parseLines(ByteString.copyFrom(lines.toByteArray()));
+        return lines == null ? List.of() : PaymentLedger.parseLines(lines.toByteArray());
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.settlement.results;
 
+import io.gridshed.proto.results.ResultSummaryMessage;
+
 import com.google.common.collect.Iterables;
 import io.gridshed.settlement.results.RegionalManifest.StratumSummary;
 import io.gridshed.settlement.verification.ArmSums;
@@ -12,7 +14,6 @@ import io.gridshed.settlement.verification.TreatedSums;
 import io.gridshed.settlement.verification.UnitStatistics;
 import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.settlement.verification.Verifier.VerifiedPage;
-import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates the totals of a version. Add all pages, in ascending order, before reading any. Not thread-safe. */
-public final class ResultSummary implements Serializable {
+public final class ResultSummary {
     /**
      * Skewed loads make a t interval too narrow, by a share proportional to the squared skewness over the number of controls.
      * A small sample understates its own skewness, so both constants are calibrated; see journal/placebo-intervals.md.
@@ -55,6 +56,20 @@ public final class ResultSummary implements Serializable {
         }
         summary.treated.addSums(page.treatedSums());
         page.rows().forEach(summary.rows::addRow);
+        return summary;
+    }
+
+    public ResultSummaryMessage toProto() {
+        return ResultSummaryMessage.newBuilder().setUnits(units.toProto()).setRows(rows.toProto()).setTreated(treated.toProto())
+                .setLastDeviceIndex(lastDeviceIndex).build();
+    }
+
+    public static ResultSummary fromProto(ResultSummaryMessage message, VerificationParameters parameters) {
+        var summary = new ResultSummary(parameters);
+        summary.units.addPage(UnitStatistics.fromProto(message.getUnits()), /* lastDeviceIndex= */ -1);
+        summary.rows.addSums(RowSums.fromProto(message.getRows()));
+        summary.treated.addSums(TreatedSums.fromProto(message.getTreated(), parameters));
+        summary.lastDeviceIndex = message.getLastDeviceIndex();
         return summary;
     }
 

@@ -1,15 +1,18 @@
 package io.gridshed.settlement.results;
 
+import io.gridshed.proto.results.RowSumsMessage;
+
+import java.util.stream.Stream;
+
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.settlement.verification.RampShed;
 import io.gridshed.settlement.verification.ResultFlag;
 import io.gridshed.settlement.verification.ResultRow;
-import java.io.Serializable;
 import java.util.Objects;
 
 /** The figures of a version that follow from its rows alone. All but the control count are of treated devices. */
-public final class RowSums implements Serializable {
+public final class RowSums {
     final Multiset<ResultFlag> flags = EnumMultiset.create(ResultFlag.class);
     long controlCount;
     long controlMissingIntervalCount;
@@ -73,4 +76,20 @@ public final class RowSums implements Serializable {
     public long getMissingIntervalCount() {
         return missingIntervalCount;
     }
+
+RowSumsMessage toProto() { return RowSumsMessage.newBuilder().addAllFlagCounts(Stream.of(ResultFlag.values()).map(flags::count).toList()).setRampInShedWh(ramps.rampInShedWh()).setRampOutShedWh(ramps.rampOutShedWh()).setControlCount(controlCount).setControlMissingIntervalCount(controlMissingIntervalCount).setEstimatedShedWh(estimatedShedWh).setHandoverSeconds(handoverSeconds).setTreatedCount(treatedCount).setShedWh(shedWh).setReboundWh(reboundWh).setGrossDischargeWh(grossDischargeWh).setMissingIntervalCount(missingIntervalCount).build(); }
+
+static RowSums fromProto(RowSumsMessage message) { var decoded = new RowSums();
+for (ResultFlag flag : ResultFlag.values()) { decoded.flags.add(flag, message.getFlagCounts(flag.ordinal())); }
+decoded.ramps = new RampShed(message.getRampInShedWh(), message.getRampOutShedWh());
+decoded.controlCount = message.getControlCount();
+decoded.controlMissingIntervalCount = message.getControlMissingIntervalCount();
+decoded.estimatedShedWh = message.getEstimatedShedWh();
+decoded.handoverSeconds = message.getHandoverSeconds();
+decoded.treatedCount = message.getTreatedCount();
+decoded.shedWh = message.getShedWh();
+decoded.reboundWh = message.getReboundWh();
+decoded.grossDischargeWh = message.getGrossDischargeWh();
+decoded.missingIntervalCount = message.getMissingIntervalCount();
+ return decoded; }
 }

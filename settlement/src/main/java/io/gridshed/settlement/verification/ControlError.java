@@ -1,6 +1,5 @@
 package io.gridshed.settlement.verification;
 
-import java.io.Serializable;
 
 /**
  * What some controls of one randomization unit contribute to the error of the shed.
@@ -9,8 +8,7 @@ import java.io.Serializable;
  * @param treatedErrorWh their estimate of the treated devices' own deviation from that mean
  * @param leverage their weight in their stratum's baseline, from 0 to 1
  */
-record ControlError(double controlErrorWh, double treatedErrorWh, double leverage, int deviceCount)
-        implements Serializable {
+record ControlError(double controlErrorWh, double treatedErrorWh, double leverage, int deviceCount) {
     private static final double SOLE_UNIT_LEVERAGE = 1 - 1e-6;
 
     ControlError addError(ControlError other) {

@@ -116,9 +116,11 @@ public record ControlSums(
 
     /** Only sums of squares can saturate, and they do so in any order of addition. */
     static long[] addArrays(long[] first, long[] second) {
-        return IntStream.range(0, first.length)
-                .mapToLong(index -> LongMath.saturatedAdd(first[index], second[index]))
-                .toArray();
+        var sums = new long[first.length];
+        for (int index = 0; index < sums.length; index++) {
+            sums[index] = LongMath.saturatedAdd(first[index], second[index]);
+        }
+        return sums;
     }
 
     private ControlSums addSums(ControlSums other) {

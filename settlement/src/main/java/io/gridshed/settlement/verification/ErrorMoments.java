@@ -1,9 +1,10 @@
 package io.gridshed.settlement.verification;
 
-import java.io.Serializable;
+import io.gridshed.proto.results.ErrorMomentsMessage;
+
 
 /** Sums of powers of the errors of control units, which are independent. Not thread-safe. */
-public final class ErrorMoments implements Serializable {
+public final class ErrorMoments {
     private long unitCount;
     private double controlVariance;
     private double controlThirdMoment;
@@ -41,4 +42,13 @@ public final class ErrorMoments implements Serializable {
     public double computeVariance() {
         return controlVariance + treatedVariance;
     }
+
+ErrorMomentsMessage toProto() { return ErrorMomentsMessage.newBuilder().setUnitCount(unitCount).setControlVariance(controlVariance).setControlThirdMoment(controlThirdMoment).setTreatedVariance(treatedVariance).build(); }
+
+static ErrorMoments fromProto(ErrorMomentsMessage message) { var decoded = new ErrorMoments();
+decoded.unitCount = message.getUnitCount();
+decoded.controlVariance = message.getControlVariance();
+decoded.controlThirdMoment = message.getControlThirdMoment();
+decoded.treatedVariance = message.getTreatedVariance();
+ return decoded; }
 }

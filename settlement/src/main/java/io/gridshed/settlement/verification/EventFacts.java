@@ -2,7 +2,6 @@ package io.gridshed.settlement.verification;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.io.Serializable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,7 @@ public record EventFacts(
         List<Integer> firstIntervals,
         List<Integer> usedHoldoutCounts,
         @Nullable Boolean hasPrecooling,
-        @Nullable List<IntervalRange> occurrences)
-        implements Serializable {
+        @Nullable List<IntervalRange> occurrences) {
     public static final EventFacts NONE = new EventFacts(0, 0, 0, List.of(), List.of());
 
     public EventFacts {

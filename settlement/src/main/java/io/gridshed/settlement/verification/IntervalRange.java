@@ -3,11 +3,10 @@ package io.gridshed.settlement.verification;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import java.io.Serializable;
 import java.util.List;
 
 /** The interval offsets from {@code start} to {@code end}, exclusive. Offset 0 is the event window's first interval. */
-public record IntervalRange(int start, int end) implements Serializable {
+public record IntervalRange(int start, int end) {
     public static RangeSet<Integer> toRangeSet(Iterable<IntervalRange> ranges) {
         RangeSet<Integer> union = TreeRangeSet.create();
         ranges.forEach(range -> union.add(Range.closedOpen(range.start, range.end)));

@@ -1,14 +1,12 @@
 package io.gridshed.settlement.verification;
 
-import java.io.Serializable;
 import java.util.function.IntUnaryOperator;
 
 /**
  * The limits of an event's periods in the arrays that hold one value per measured interval. The lead intervals start at
  * position 0, and the ramp-in, the window, the ramp-out and the rebound period follow without gaps.
  */
-record Positions(int rampInStart, int windowStart, int windowEnd, int reboundStart, int measuredCount)
-        implements Serializable {
+record Positions(int rampInStart, int windowStart, int windowEnd, int reboundStart, int measuredCount) {
     static Positions computePositions(VerificationParameters parameters) {
         EventFacts event = parameters.resolveEventFacts();
         int rampInStart = parameters.countLeadIntervals();

@@ -1,6 +1,5 @@
 package io.gridshed.settlement.verification;
 
-import java.io.Serializable;
 
 /**
  * Baseline minus metered energy while an event's devices were commanded outside its window. It is not part of the
@@ -8,7 +7,7 @@ import java.io.Serializable;
  *
  * @param rampOutShedWh in the restore window or a cancel's ramp, net of the rebound of devices that have returned
  */
-public record RampShed(long rampInShedWh, long rampOutShedWh) implements Serializable {
+public record RampShed(long rampInShedWh, long rampOutShedWh) {
     public static final RampShed NONE = new RampShed(0, 0);
 
     public RampShed addShed(RampShed other) {

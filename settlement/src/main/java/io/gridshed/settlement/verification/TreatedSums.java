@@ -1,14 +1,18 @@
 package io.gridshed.settlement.verification;
 
+import io.gridshed.proto.results.TreatedSumsMessage;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+
 import static io.gridshed.settlement.verification.PageReadings.MISSING;
 
-import java.io.Serializable;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Unrounded sums over the credited intervals of the treated devices, and the residuals of their controls. Not thread-safe. */
-public final class TreatedSums implements Serializable {
+public final class TreatedSums {
     private final Positions positions;
     private final double[] baselineWh;
     private final double[] loadWh;
@@ -27,7 +31,7 @@ public final class TreatedSums implements Serializable {
     private long controlIntervalCount;
 
     /** By offset, the weights by which a long row's shed is divided in the window; null for equal ones. */
-    private final transient long @Nullable [] rowWeights;
+    private final long @Nullable [] rowWeights;
 
     public TreatedSums(VerificationParameters parameters) {
         this(parameters, /* rowWeights= */ null);
@@ -213,4 +217,23 @@ public final class TreatedSums implements Serializable {
     public double getNoMarginShedWh() {
         return noMarginShedWh;
     }
+
+public TreatedSumsMessage toProto() { return TreatedSumsMessage.newBuilder().addAllBaselineWh(Doubles.asList(baselineWh)).addAllLoadWh(Doubles.asList(loadWh)).addAllDeviceCounts(Longs.asList(deviceCounts)).setExpectedIntervalCount(expectedIntervalCount).setMeasuredIntervalCount(measuredIntervalCount).setSquaredShedSum(squaredShedSum).setNoMarginDeviceCount(noMarginDeviceCount).setNoMarginShedWh(noMarginShedWh).setSharedRowShedWh(sharedRowShedWh).setOverrunShedWh(overrunShedWh).setExtensionBaselineWh(extensionBaselineWh).setExtensionShedWh(extensionShedWh).setSquaredControlResidualSum(squaredControlResidualSum).setControlIntervalCount(controlIntervalCount).build(); }
+
+public static TreatedSums fromProto(TreatedSumsMessage message, VerificationParameters parameters) { var decoded = new TreatedSums(parameters);
+Arrays.setAll(decoded.baselineWh, message::getBaselineWh);
+Arrays.setAll(decoded.loadWh, message::getLoadWh);
+Arrays.setAll(decoded.deviceCounts, message::getDeviceCounts);
+decoded.expectedIntervalCount = message.getExpectedIntervalCount();
+decoded.measuredIntervalCount = message.getMeasuredIntervalCount();
+decoded.squaredShedSum = message.getSquaredShedSum();
+decoded.noMarginDeviceCount = message.getNoMarginDeviceCount();
+decoded.noMarginShedWh = message.getNoMarginShedWh();
+decoded.sharedRowShedWh = message.getSharedRowShedWh();
+decoded.overrunShedWh = message.getOverrunShedWh();
+decoded.extensionBaselineWh = message.getExtensionBaselineWh();
+decoded.extensionShedWh = message.getExtensionShedWh();
+decoded.squaredControlResidualSum = message.getSquaredControlResidualSum();
+decoded.controlIntervalCount = message.getControlIntervalCount();
+ return decoded; }
 }

@@ -1,12 +1,11 @@
 package io.gridshed.settlement.verification;
 
-import java.io.Serializable;
 
 /**
  * Identifies a randomization unit by the lowest and highest index of its devices, which also tell a pass over pages when it has
  * seen all of them. Devices of other units can lie between.
  */
-public record UnitSpan(int first, int last) implements Comparable<UnitSpan>, Serializable {
+public record UnitSpan(int first, int last) implements Comparable<UnitSpan> {
     /** Orders spans by their end. */
     @Override
     public int compareTo(UnitSpan other) {

@@ -1,6 +1,7 @@
 package io.gridshed.settlement.verification;
 
-import java.io.Serializable;
+import io.gridshed.proto.results.UnitStatisticsMessage;
+
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,8 +11,8 @@ import java.util.TreeMap;
  * The sums behind a result's standard error. The errors of a randomization unit's devices are added before they are squared, also
  * across strata and pages. Only the units that have devices outside the added pages take memory. Not thread-safe.
  */
-public final class UnitStatistics implements Serializable {
-    private static final class OpenUnit implements Serializable {
+public final class UnitStatistics {
+    private static final class OpenUnit {
         private final NavigableMap<StratumKey, ControlError> errors = new TreeMap<>();
         private double noMarginWh;
     }
@@ -99,4 +100,30 @@ public final class UnitStatistics implements Serializable {
     private ErrorMoments getMixedUnits(StratumKey firstKey) {
         return mixedUnitsByFirstStratum.computeIfAbsent(firstKey, _ -> new ErrorMoments());
     }
+
+public UnitStatisticsMessage toProto() {
+    UnitStatisticsMessage.Builder message = UnitStatisticsMessage.newBuilder().setSquaredNoMarginShedSum(squaredNoMarginShedSum);
+    strata.forEach((key, stratum) -> message.addStrataBuilder().setKey(key.toProto()).setStatistics(stratum.toProto()));
+    mixedUnitsByFirstStratum.forEach((key, moments) -> message.addMixedUnitsBuilder().setFirstStratum(key.toProto()).setMoments(moments.toProto()));
+    openUnits.forEach((span, unit) -> {
+        var open = message.addOpenUnitsBuilder().setFirstDeviceIndex(span.first()).setLastDeviceIndex(span.last()).setNoMarginWh(unit.noMarginWh);
+        unit.errors.forEach((key, error) -> open.addErrorsBuilder().setKey(key.toProto()).setControlErrorWh(error.controlErrorWh())
+                .setTreatedErrorWh(error.treatedErrorWh()).setLeverage(error.leverage()).setDeviceCount(error.deviceCount()));
+    });
+    return message.build();
+}
+
+public static UnitStatistics fromProto(UnitStatisticsMessage message) {
+    var decoded = new UnitStatistics();
+    decoded.squaredNoMarginShedSum = message.getSquaredNoMarginShedSum();
+    message.getStrataList().forEach(stratum -> decoded.strata.put(StratumKey.fromProto(stratum.getKey()), StratumStatistics.fromProto(stratum.getStatistics())));
+    message.getMixedUnitsList().forEach(units -> decoded.mixedUnitsByFirstStratum.put(StratumKey.fromProto(units.getFirstStratum()), ErrorMoments.fromProto(units.getMoments())));
+    for (UnitStatisticsMessage.OpenUnit open : message.getOpenUnitsList()) {
+        OpenUnit unit = decoded.getOpenUnit(new UnitSpan(open.getFirstDeviceIndex(), open.getLastDeviceIndex()));
+        unit.noMarginWh = open.getNoMarginWh();
+        open.getErrorsList().forEach(error -> unit.errors.put(StratumKey.fromProto(error.getKey()),
+                new ControlError(error.getControlErrorWh(), error.getTreatedErrorWh(), error.getLeverage(), error.getDeviceCount())));
+    }
+    return decoded;
+}
 }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ImmutableSortedSet;
 import io.gridshed.cellstate.EventWindow;
 import io.gridshed.settlement.readings.LongRow;
-import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -42,8 +41,7 @@ public record VerificationParameters(
         int minimumControlCount,
         @Nullable Integer methodVersion,
         @Nullable EventFacts event,
-        @Nullable MeterSource source)
-        implements Serializable {
+        @Nullable MeterSource source) {
     /** The method version of every new result. */
     public static final int METHOD_VERSION = 5;
 

@@ -38,9 +38,9 @@ class HomeMeasurementsTest {
                 PROGRAM);
         for (ResultRow row :
                 List.of(createRow("north-1", firstMetering, 1000), createRow("south-1", secondMetering, 1200))) {
-            measurements.addDeviceRow(
+            measurements.createAttributor().addDeviceRow(
                     createRow(row.participant().deviceId(), "metered", 350), PROGRAM, /* isMeasured= */ true);
-            measurements.addPremisesRow(row, PROGRAM, /* isMeasured= */ true);
+            measurements.createAttributor().addPremisesRow(row, PROGRAM, /* isMeasured= */ true);
         }
 
         var entitlements = new EventEntitlements(measurements);
@@ -71,8 +71,8 @@ class HomeMeasurementsTest {
                 PROGRAM);
         List<OtherHome> otherHomes =
                 List.of(new OtherHome(HOME_ID, "battery", /* treated= */ false, new IntervalRange(0, 0), 0));
-        measurements.addDeviceRow(createRow("w1", "metered", 350, otherHomes), "water", /* isMeasured= */ true);
-        measurements.addPremisesRow(
+        measurements.createAttributor().addDeviceRow(createRow("w1", "metered", 350, otherHomes), "water", /* isMeasured= */ true);
+        measurements.createAttributor().addPremisesRow(
                 createRow("w1", "premises", 2000, /* otherHomes= */ null), premisesRowProgram, /* isMeasured= */ true);
 
         assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))
@@ -102,12 +102,12 @@ class HomeMeasurementsTest {
                                 .build())
                         .toList(),
                 PROGRAM);
-        measurements.addDeviceRow(createRow("b1", "metered", batteryDeviceWh), "battery", /* isMeasured= */ true);
+        measurements.createAttributor().addDeviceRow(createRow("b1", "metered", batteryDeviceWh), "battery", /* isMeasured= */ true);
         if (waterDeviceWh != null) {
-            measurements.addDeviceRow(createRow("w1", "metered", waterDeviceWh), "water", /* isMeasured= */ true);
+            measurements.createAttributor().addDeviceRow(createRow("w1", "metered", waterDeviceWh), "water", /* isMeasured= */ true);
         }
         var water = new OtherHome(HOME_ID, "water", /* treated= */ true, new IntervalRange(0, 0), 0);
-        measurements.addPremisesRow(
+        measurements.createAttributor().addPremisesRow(
                 createRow("b1", "premises", premisesWh, List.of(water)), "battery", /* isMeasured= */ true);
 
         assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))

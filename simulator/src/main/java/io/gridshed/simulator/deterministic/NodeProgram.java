@@ -1,5 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.server.node.BackgroundWorkers;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -139,6 +141,11 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     @Override
     public final RecordStorage createRecordStorage(Path directory) {
         return SimulatedDatabase.createStorage(directory);
+    }
+
+    @Override
+    public final BackgroundWorkers getBackgroundWorkers() {
+        return BackgroundWorkers.DIRECT;
     }
 
     @Override
