@@ -1,15 +1,15 @@
 package io.gridshed.archive;
 
 import io.gridshed.replication.AppliedEntry;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.List;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Delays one replica's large appends until the archiver's buffer has room for them, so that their producers slow to the archive's rate.
@@ -67,7 +67,8 @@ public final class AppendPacer {
 
     /** Appends the waiting entries that have room, and fails the bulk entries that wait for a stalled archive. */
     public void admitEntries() {
-        long voterCount = Math.max(1, log.getStatus().members().stream().filter(LogPeer::isVoter).count());
+        long voterCount = Math.max(
+                1, log.getStatus().members().stream().filter(LogPeer::isVoter).count());
         List<WaitingEntry> admitted = new ArrayList<>();
         List<WaitingEntry> failed = new ArrayList<>();
         synchronized (this) {
@@ -86,8 +87,9 @@ public final class AppendPacer {
             }
         }
         admitted.forEach(this::startAppend);
-        failed.forEach(entry -> entry.result.completeExceptionally(new LogUnavailableException(
-                "The archive has confirmed no entry for stall_s=" + tail.measureStall().toSeconds())));
+        failed.forEach(entry -> entry.result.completeExceptionally(
+                new LogUnavailableException("The archive has confirmed no entry for stall_s="
+                        + tail.measureStall().toSeconds())));
     }
 
     /** Ends all waiting. Call it after the log has closed. */
@@ -113,7 +115,9 @@ public final class AppendPacer {
                 (long) (tail.getArchivedBytesPerSecond() * BULK_LAG_SECONDS), bufferBytes / 32, bufferBytes / 4);
         long backlogBytes = tail.getBufferBytes();
         return backlogBytes + inFlightBulkBytes < windowBytes
-                || (inFlightBulkBytes == 0 && lastBulkIndex <= tail.getArchivedIndex() && backlogBytes < bufferBytes * 3 / 4);
+                || (inFlightBulkBytes == 0
+                        && lastBulkIndex <= tail.getArchivedIndex()
+                        && backlogBytes < bufferBytes * 3 / 4);
     }
 
     private void startAppend(WaitingEntry entry) {

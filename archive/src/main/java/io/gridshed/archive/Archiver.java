@@ -39,7 +39,6 @@ public final class Archiver {
     private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
-    
     /** A follower learns of the archive's progress only by reading it, so it reads this often while its entries wait for room. */
     private static final Duration PACING_REFRESH_INTERVAL = Duration.ofMillis(250);
 
@@ -63,7 +62,7 @@ public final class Archiver {
     private final Environment environment;
     private final SnapshotUploader uploader;
     private final RecordScrubber scrubber;
- private final AppendPacer pacer;
+    private final AppendPacer pacer;
 
     /** Guards the fields below, except for reads of the volatile ones. */
     private final Lock lock = new ReentrantLock();
@@ -156,7 +155,9 @@ public final class Archiver {
         try {
             Finding current = finding;
             while (true) {
-                if (isEndStale || hasElapsed(endReadNanos, REFRESH_INTERVAL) || hasElapsed(lastListingNanos, getListingInterval())) {
+                if (isEndStale
+                        || hasElapsed(endReadNanos, REFRESH_INTERVAL)
+                        || hasElapsed(lastListingNanos, getListingInterval())) {
                     current = refreshEnd();
                 }
                 boolean shouldWrite = current.state() == ArchiverState.CURRENT

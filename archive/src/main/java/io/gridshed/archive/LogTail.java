@@ -1,10 +1,9 @@
 package io.gridshed.archive;
 
-import com.google.common.collect.Comparators;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import io.gridshed.archive.proto.EntryPosition;
 import io.gridshed.archive.proto.RestorePoint;
@@ -73,7 +72,7 @@ final class LogTail {
     LogTail(long maxBufferBytes, Ticker ticker) {
         this.maxBufferBytes = maxBufferBytes;
         this.ticker = ticker;
- progressNanos = ticker.read();
+        progressNanos = ticker.read();
         knownPositions.add(bufferStart);
     }
 

@@ -1,20 +1,21 @@
 package io.gridshed.archive;
 
-import io.gridshed.replication.AppliedEntry;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.gridshed.replication.LogUnavailableException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.LogUnavailableException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AppendPacerTest {
     private static final int BUFFER_BYTES = 32_000;
@@ -27,7 +28,10 @@ class AppendPacerTest {
     @BeforeEach
     void startReplica(@TempDir Path directory) throws IOException {
         replica = new TestReplica(
-                new DirectoryStore(directory.resolve("archive")), directory, null, new ArchiveLimits(BUFFER_BYTES, 10_000, Long.MAX_VALUE));
+                new DirectoryStore(directory.resolve("archive")),
+                directory,
+                null,
+                new ArchiveLimits(BUFFER_BYTES, 10_000, Long.MAX_VALUE));
         pacer = replica.archiver.getPacer();
         replica.runArchiver(Duration.ZERO);
     }
@@ -72,8 +76,10 @@ class AppendPacerTest {
 
     @Test
     void releasesUploadsAndFailsBulkEntriesOnceTheArchiveHasStalled() {
-        CompletableFuture<AppliedEntry> bulkAppend = appendEntries(Pacing.BULK, 100).getLast();
-        CompletableFuture<AppliedEntry> upload = appendEntries(Pacing.UPLOAD, 100).getLast();
+        CompletableFuture<AppliedEntry> bulkAppend =
+                appendEntries(Pacing.BULK, 100).getLast();
+        CompletableFuture<AppliedEntry> upload =
+                appendEntries(Pacing.UPLOAD, 100).getLast();
         assertThat(pacer.isArchiveBehind()).isTrue();
 
         replica.advanceTime(AppendPacer.STALL_TIMEOUT);
@@ -85,6 +91,8 @@ class AppendPacerTest {
     }
 
     private List<CompletableFuture<AppliedEntry>> appendEntries(Pacing pacing, int count) {
-        return IntStream.range(0, count).mapToObj(_ -> pacer.appendEntry(new byte[ENTRY_BYTES], pacing)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(_ -> pacer.appendEntry(new byte[ENTRY_BYTES], pacing))
+                .toList();
     }
 }

@@ -126,7 +126,7 @@ final class TestReplica {
 
     /** Lets {@code elapsed} pass, and does what is due. */
     ArchiverState runArchiver(Duration elapsed) throws IOException {
- advanceTime(elapsed);
+        advanceTime(elapsed);
         archiver.archiveEntries(0, /* isProbe= */ false);
         if (archiver.isSnapshotDue()) {
             archiver.archiveSnapshot();

@@ -1,7 +1,5 @@
 package io.gridshed.cell;
 
-import io.gridshed.cell.readings.ReadingsArchiveRules;
-
 import com.google.common.io.Closer;
 import io.gridshed.cell.control.CellConnectorService;
 import io.gridshed.cell.control.CellControl;
@@ -11,7 +9,7 @@ import io.gridshed.cell.control.EquipmentReleases;
 import io.gridshed.cell.dispatch.RoundScheduler;
 import io.gridshed.cell.observation.CellQueryExecutor;
 import io.gridshed.cell.readings.CellReadings;
-
+import io.gridshed.cell.readings.ReadingsArchiveRules;
 import io.gridshed.cell.readings.UploadRelay;
 import io.gridshed.cell.results.CellResults;
 import io.gridshed.cell.results.ResultStore;
@@ -24,7 +22,6 @@ import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
-import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.log.TopologyFollower;
 import io.gridshed.server.node.LogKind;
@@ -88,8 +85,7 @@ public final class CellNode {
                     resultStore,
                     resultStore,
                     adapters.openReadingsStorage(context, control.getLog())
-                            .withArchive(
-                                    context, ReadingsArchiveRules.createRules(control.getLog())));
+                            .withArchive(context, ReadingsArchiveRules.createRules(control.getLog())));
             closer.register(readings::close);
             control.addDependentLog(readings.getLog());
             // Only this log's leader computes the results that the center requests.

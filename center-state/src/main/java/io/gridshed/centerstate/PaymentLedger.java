@@ -1,14 +1,12 @@
 package io.gridshed.centerstate;
 
-import com.google.protobuf.UnsafeByteOperations;
-import com.github.luben.zstd.Zstd;
-
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.Zstd;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.payments.ItemList;
 import io.gridshed.proto.payments.LedgerItem;
@@ -82,7 +80,8 @@ public final class PaymentLedger {
         return LedgerPage.newBuilder()
                 .setBucket(bucket)
                 .setIsCompressed(isCompressed)
-                .setLines(UnsafeByteOperations.unsafeWrap(isCompressed ? Zstd.compress(content, COMPRESSION_LEVEL) : content))
+                .setLines(UnsafeByteOperations.unsafeWrap(
+                        isCompressed ? Zstd.compress(content, COMPRESSION_LEVEL) : content))
                 .build();
     }
 

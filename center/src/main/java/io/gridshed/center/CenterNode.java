@@ -1,15 +1,12 @@
 package io.gridshed.center;
 
-import io.gridshed.center.payments.RunResources;
-
-import io.gridshed.center.log.CenterPacing;
-
 import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.devices.CustomerService;
 import io.gridshed.center.events.ApprovalService;
 import io.gridshed.center.events.TelemetrySampler;
 import io.gridshed.center.feed.FeedService;
+import io.gridshed.center.log.CenterPacing;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.markets.MarketService;
@@ -19,6 +16,7 @@ import io.gridshed.center.payments.PaymentRoutes;
 import io.gridshed.center.payments.PaymentService;
 import io.gridshed.center.payments.PaymentWorker;
 import io.gridshed.center.payments.PublishedResults;
+import io.gridshed.center.payments.RunResources;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CellLinks;
 import io.gridshed.center.reconciliation.CenterClock;
@@ -88,7 +86,8 @@ public final class CenterNode {
                 context,
                 LogKind.CENTER,
                 stateMachine,
-                new ArchivedLog.Rules(_ -> stateMachine.readState(CenterState::wasLastEntryGated), CenterPacing::getPacing, null),
+                new ArchivedLog.Rules(
+                        _ -> stateMachine.readState(CenterState::wasLastEntryGated), CenterPacing::getPacing, null),
                 recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
         var links = new CellLinks(context, settings.quoteTimeout());
@@ -121,7 +120,10 @@ public final class CenterNode {
         backgroundTasks.repeatTask(
                 "payment-runs",
                 PaymentWorker.POLL_INTERVAL,
-                new PaymentWorker(replica, new PublishedResults(context, replica, results), RunResources.fromContext(context))::processRuns);
+                new PaymentWorker(
+                                replica,
+                                new PublishedResults(context, replica, results),
+                                RunResources.fromContext(context))::processRuns);
         routes.addAll(PaymentRoutes.createRoutes(new PaymentService(replica)));
         routes.addAll(new MarketService(context, replica, results).createRoutes());
         var feed = new FeedService(replica, context.runtime().getRandom());

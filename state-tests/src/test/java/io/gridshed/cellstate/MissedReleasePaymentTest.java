@@ -76,7 +76,9 @@ class MissedReleasePaymentTest {
                 "default");
         for (ResultRow row : encodeAndDecodeRows(devices)) {
             measurements.createAttributor().addDeviceRow(row, row.participant().program(), /* isMeasured= */ true);
-            measurements.createAttributor().addMissedRelease(row, row.participant().program(), parameters);
+            measurements
+                    .createAttributor()
+                    .addMissedRelease(row, row.participant().program(), parameters);
         }
         ResultRow home = encodeAndDecodeRows(premises).getFirst();
         measurements.createAttributor().addPremisesRow(home, "storage", /* isMeasured= */ true);

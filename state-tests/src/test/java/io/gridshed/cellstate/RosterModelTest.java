@@ -81,8 +81,9 @@ class RosterModelTest {
                 .flatMap(row ->
                         RowCodec.decodeRows(RowCodec.encodeFields(RowCodec.formatFields(row)), Manifest.FORMAT_VERSION)
                                 .stream())
-                .forEach(row -> measurements.createAttributor().addDeviceRow(
-                        row, String.valueOf(row.participant().program()), /* isMeasured= */ true));
+                .forEach(row -> measurements
+                        .createAttributor()
+                        .addDeviceRow(row, String.valueOf(row.participant().program()), /* isMeasured= */ true));
         var entitlements = new EventEntitlements(measurements);
         Map<String, Long> cents = new TreeMap<>();
         entitlements

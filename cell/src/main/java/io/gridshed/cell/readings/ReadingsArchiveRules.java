@@ -1,12 +1,11 @@
 package io.gridshed.cell.readings;
 
-import io.gridshed.server.archive.ArchivedLog;
-import io.gridshed.archive.Pacing;
-import io.gridshed.replication.ReplicatedLog;
-
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
+import io.gridshed.archive.Pacing;
 import io.gridshed.proto.readings.ReadingsEntry;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.archive.ArchivedLog;
 
 /** How the entries of the readings log depend on its archive. */
 public final class ReadingsArchiveRules {

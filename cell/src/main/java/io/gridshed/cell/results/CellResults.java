@@ -19,13 +19,12 @@ import java.util.List;
 public final class CellResults implements AutoCloseable {
     private static final Duration SCHEDULING_INTERVAL = Duration.ofSeconds(1);
 
-    
     private final ResultService service;
     private final TaskRunner tasks;
 
     private CellResults(ResultService service, TaskRunner tasks) {
         this.tasks = tasks;
-        
+
         this.service = service;
     }
 
@@ -49,7 +48,8 @@ public final class CellResults implements AutoCloseable {
                 store);
         var reader =
                 new VersionReader(store, source, premises, control.getState().getRegistry());
-        var results = new CellResults(new ResultService(control, log, reader, publisher, context), context.createTaskRunner());
+        var results = new CellResults(
+                new ResultService(control, log, reader, publisher, context), context.createTaskRunner());
         var scheduler = new VersionScheduler(settings, control, source, premises, store, publisher, results.tasks);
         results.tasks.repeatTask(VersionScheduler.TASK_NAME, SCHEDULING_INTERVAL, scheduler::publishDueVersions);
         return results;
@@ -76,6 +76,5 @@ public final class CellResults implements AutoCloseable {
     @Override
     public void close() {
         tasks.close();
-        
     }
 }

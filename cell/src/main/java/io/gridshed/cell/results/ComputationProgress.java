@@ -39,6 +39,7 @@ final class ComputationProgress {
     }
 
     synchronized String describeProgress() {
-        return "%d pages of event_id=%s: %d read, %d computed, %d stored".formatted(pageCount, eventId, summedCount, computedCount, storedCount);
+        return "%d pages of event_id=%s: %d read, %d computed, %d stored"
+                .formatted(pageCount, eventId, summedCount, computedCount, storedCount);
     }
 }

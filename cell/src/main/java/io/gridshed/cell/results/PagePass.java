@@ -1,8 +1,7 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.node.BackgroundWorkers;
-
 import com.google.common.base.Throwables;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

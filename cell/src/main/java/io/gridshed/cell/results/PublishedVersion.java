@@ -1,8 +1,5 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.settlement.results.FinalReleases;
-import io.gridshed.settlement.results.Manifest;
-
 import com.github.luben.zstd.ZstdException;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
@@ -11,6 +8,8 @@ import io.gridshed.proto.results.StoredVersion;
 import io.gridshed.registry.store.RecordKey;
 import io.gridshed.registry.store.RecordTable;
 import io.gridshed.server.results.ResultEncoding;
+import io.gridshed.settlement.results.FinalReleases;
+import io.gridshed.settlement.results.Manifest;
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.RowCodec;
@@ -48,7 +47,8 @@ record PublishedVersion(
         return pageIndex < getManifest().pageCount()
                 && (root.equals(stored.getPartRoots(pageIndex))
                         || FinalReleases.isUnchanged(
-                                readRows(pageIndex), RowCodec.decodeRows(ResultEncoding.decompressBytes(content), Manifest.FORMAT_VERSION)));
+                                readRows(pageIndex),
+                                RowCodec.decodeRows(ResultEncoding.decompressBytes(content), Manifest.FORMAT_VERSION)));
     }
 
     List<ControlSums> readControlSums() {

@@ -1,18 +1,15 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.proto.results.ControlSumsList;
-import io.gridshed.proto.results.ResultSummaryMessage;
+import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
-import io.gridshed.settlement.verification.ControlSumsCodec;
 import com.google.common.cache.LoadingCache;
-import io.gridshed.settlement.verification.VerificationParameters;
-import static io.gridshed.registry.format.StoredMessages.parseMessage;
-
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import io.gridshed.cell.results.ComputedVersion.Page;
+import io.gridshed.proto.results.ControlSumsList;
+import io.gridshed.proto.results.ResultSummaryMessage;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.ComputePageRequest;
 import io.gridshed.server.results.proto.ComputedPage;
@@ -21,14 +18,9 @@ import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
 import io.gridshed.server.rpc.NodeChannels;
 import io.gridshed.settlement.results.ResultSummary;
 import io.gridshed.settlement.verification.ControlSums;
+import io.gridshed.settlement.verification.ControlSumsCodec;
+import io.gridshed.settlement.verification.VerificationParameters;
 import io.micrometer.core.instrument.Counter;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.ObjectInputFilter;
-import java.io.ObjectInputStream;
-import java.io.ObjectOutputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +28,18 @@ import org.jspecify.annotations.Nullable;
 /** Has another voter compute pages, and encodes that voter's answers. */
 final class RemotePages implements PageSource {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    
+
     /** Every request of a second pass has the same sums. */
-    private static final LoadingCache<ByteString, List<ControlSums>> DECODED_SUMS =
-            CacheBuilder.newBuilder().maximumSize(1).expireAfterAccess(TIMEOUT).build(CacheLoader.from(RemotePages::decodeSums));
+    private static final LoadingCache<ByteString, List<ControlSums>> DECODED_SUMS = CacheBuilder.newBuilder()
+            .maximumSize(1)
+            .expireAfterAccess(TIMEOUT)
+            .build(CacheLoader.from(RemotePages::decodeSums));
 
     private final NodeChannels channels;
     private final String nodeId;
     private final PageInputs inputs;
     private final VerificationParameters parameters;
- private final Counter receivedPages;
+    private final Counter receivedPages;
     private @Nullable ByteString encodedSums;
 
     RemotePages(NodeChannels channels, String nodeId, PageInputs inputs, Counter receivedPages) {
@@ -53,7 +47,7 @@ final class RemotePages implements PageSource {
         this.channels = channels;
         this.nodeId = nodeId;
         this.inputs = inputs;
- parameters = PageSharing.parseParameters(inputs);
+        parameters = PageSharing.parseParameters(inputs);
     }
 
     static ComputedPage answerRequest(ComputePageRequest request, PageSource local) {
@@ -66,7 +60,8 @@ final class RemotePages implements PageSource {
         return ComputedPage.newBuilder()
                 .setContent(page.content())
                 .setRoot(ByteString.copyFrom(page.root().asBytes()))
-                .setSummary(ResultEncoding.compressBytes(page.summary().toProto().toByteArray()))
+                .setSummary(
+                        ResultEncoding.compressBytes(page.summary().toProto().toByteArray()))
                 .build();
     }
 
@@ -80,7 +75,12 @@ final class RemotePages implements PageSource {
     public Page computePage(int pageIndex, List<ControlSums> controlSums) {
         ComputedPage page = callPeer(
                 ComputePageRequest.newBuilder().setPageIndex(pageIndex).setControlSums(encodeSumsOnce(controlSums)));
-        ResultSummary summary = ResultSummary.fromProto(parseMessage(ResultSummaryMessage.parser(), ResultEncoding.decompressBytes(page.getSummary()), "A peer's page summary"), parameters);
+        ResultSummary summary = ResultSummary.fromProto(
+                parseMessage(
+                        ResultSummaryMessage.parser(),
+                        ResultEncoding.decompressBytes(page.getSummary()),
+                        "A peer's page summary"),
+                parameters);
         receivedPages.increment();
         return new Page(HashCode.fromBytes(page.getRoot().toByteArray()), page.getContent(), summary);
     }
@@ -102,6 +102,7 @@ final class RemotePages implements PageSource {
     }
 
     private static List<ControlSums> decodeSums(ByteString content) {
-        return ControlSumsCodec.decodeSums(parseMessage(ControlSumsList.parser(), ResultEncoding.decompressBytes(content), "A peer's control sums"));
+        return ControlSumsCodec.decodeSums(parseMessage(
+                ControlSumsList.parser(), ResultEncoding.decompressBytes(content), "A peer's control sums"));
     }
 }

@@ -1,12 +1,5 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.results.proto.MeasuredRows;
-import io.gridshed.server.results.proto.MeasuredRowsRequest;
-
-import io.gridshed.server.node.BackgroundWorkers;
-
-import io.gridshed.server.node.NodeContext;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.gridshed.cell.control.ControlPlane;
@@ -14,12 +7,16 @@ import io.gridshed.proto.cell.LogGap;
 import io.gridshed.proto.results.SignedDocument;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.BackgroundWorkers;
+import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.CompressedJson;
 import io.gridshed.server.results.proto.ComputePageRequest;
 import io.gridshed.server.results.proto.ComputedPage;
 import io.gridshed.server.results.proto.ListVersionsRequest;
 import io.gridshed.server.results.proto.ManifestList;
+import io.gridshed.server.results.proto.MeasuredRows;
+import io.gridshed.server.results.proto.MeasuredRowsRequest;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
@@ -48,15 +45,26 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     private final ReplicatedLog log;
     private final VersionReader reader;
     private final VersionPublisher publisher;
- private final BackgroundWorkers workers;
+    private final BackgroundWorkers workers;
     private final SharedRequests<SignedDocument> versionRequests;
     private final SharedRequests<CompressedJson> viewRequests;
 
-    ResultService(ControlPlane control, ReplicatedLog log, VersionReader reader, VersionPublisher publisher, NodeContext context) {
- workers = context.runtime().getBackgroundWorkers();
-        versionRequests = new SharedRequests<>(context, publisher.getProgress(), request -> publisher.publishVersion(request).signed().toProto());
-        viewRequests = new SharedRequests<>(context, publisher.getProgress(),
-                request -> compressResponse(publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
+    ResultService(
+            ControlPlane control,
+            ReplicatedLog log,
+            VersionReader reader,
+            VersionPublisher publisher,
+            NodeContext context) {
+        workers = context.runtime().getBackgroundWorkers();
+        versionRequests = new SharedRequests<>(
+                context,
+                publisher.getProgress(),
+                request -> publisher.publishVersion(request).signed().toProto());
+        viewRequests = new SharedRequests<>(
+                context,
+                publisher.getProgress(),
+                request -> compressResponse(
+                        publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
         this.control = control;
         this.log = log;
         this.reader = reader;
@@ -128,7 +136,8 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
         answerCall(response, () -> {
             log.readBarrier().join();
             return workers.computeValue(() -> MeasuredRows.newBuilder()
-                    .setContent(ResultEncoding.compressBytes(reader.attributeRows(request).toByteArray()))
+                    .setContent(ResultEncoding.compressBytes(
+                            reader.attributeRows(request).toByteArray()))
                     .build());
         });
     }

@@ -1,17 +1,18 @@
 package io.gridshed.cell.results;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
-import io.gridshed.server.results.CellResultsClient;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentMap;
-import java.time.Duration;
-import java.util.function.Function;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.results.CellResultsClient;
+import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.server.task.Signal;
 import io.grpc.Status;
-import io.gridshed.server.results.proto.VersionRequest;
-import static java.util.Objects.requireNonNull;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Function;
 
 /** Runs each request's computation once, however often its caller repeats the call to learn the progress. Thread-safe. */
 final class SharedRequests<T> {
@@ -42,12 +43,15 @@ final class SharedRequests<T> {
             return computeAnswer.apply(request);
         }
         long initialStepCount = progress.getStepCount();
-        CompletableFuture<T> answer = startComputation(request.toBuilder().clearWaitSeconds().build());
+        CompletableFuture<T> answer =
+                startComputation(request.toBuilder().clearWaitSeconds().build());
         var completion = new Signal(context.runtime().getWaiter());
         var _ = answer.whenComplete((_, _) -> completion.notifyWaiter());
         try {
-            // Without progress the call stays open, so that the caller's deadline ends its wait for a computation that keeps failing.
-            while (request.getWaitSeconds() > 0 && !completion.awaitNotification(Duration.ofSeconds(request.getWaitSeconds()))) {
+            // Without progress the call stays open, so that the caller's deadline ends its wait for a computation that
+            // keeps failing.
+            while (request.getWaitSeconds() > 0
+                    && !completion.awaitNotification(Duration.ofSeconds(request.getWaitSeconds()))) {
                 if (progress.getStepCount() > initialStepCount) {
                     throw Status.fromCode(CellResultsClient.IN_PROGRESS)
                             .withDescription(context.node().site() + " has " + progress.describeProgress())
@@ -63,9 +67,10 @@ final class SharedRequests<T> {
 
     /** A failure is not kept, since this node may lead the log or reach the archive at the next call. */
     private CompletableFuture<T> startComputation(VersionRequest request) {
-        var started = new CompletableFuture<T>();
-        CompletableFuture<T> shared = answersByRequest.compute(
-                request, (_, earlier) -> earlier == null || earlier.isCompletedExceptionally() ? started : earlier);
-        return started.equals(shared) ? started.completeAsync(() -> computeAnswer.apply(request), Thread::startVirtualThread) : requireNonNull(shared);
+        return requireNonNull(answersByRequest.compute(
+                request,
+                (_, earlier) -> earlier == null || earlier.isCompletedExceptionally()
+                        ? CompletableFuture.supplyAsync(() -> computeAnswer.apply(request), Thread::startVirtualThread)
+                        : earlier));
     }
 }

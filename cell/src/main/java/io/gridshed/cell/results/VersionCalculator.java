@@ -8,7 +8,6 @@ import io.gridshed.cellstate.SealedEvents;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.server.node.NodeRuntime;
-import io.gridshed.server.node.ThreadPriorities;
 import io.gridshed.settlement.results.EventParticipants;
 import io.gridshed.settlement.results.HomeParticipants;
 import io.gridshed.settlement.results.LostPeriod;
@@ -29,9 +28,6 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -41,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes an event's figures from the region's two logs, for versions and views alike. Thread-safe. */
 final class VersionCalculator {
-    
+
     /** Exceeds a rebound period, and an adjustment period with the rebound before it. */
     private static final long OVERLAP_MARGIN_MILLIS = Duration.ofHours(12).toMillis();
 
@@ -67,7 +63,6 @@ final class VersionCalculator {
     private final ResultSettings settings;
     private final ControlPlane control;
     private final int intervalSeconds;
-    
 
     VersionCalculator(
             NodeRuntime runtime,
@@ -173,11 +168,12 @@ final class VersionCalculator {
                 .findFirst();
     }
 
-    
-
     /** @param pageConsumer receives the pages in order, on the calling thread */
     ComputedVersion computeVersion(
-            PageSharing.Inputs inputs, List<? extends PageSource> peers, ComputationProgress progress, Consumer<ComputedVersion.Page> pageConsumer) {
+            PageSharing.Inputs inputs,
+            List<? extends PageSource> peers,
+            ComputationProgress progress,
+            Consumer<ComputedVersion.Page> pageConsumer) {
         LocalPages pages = inputs.createPages();
         progress.startComputation(inputs.cut().event().getEventId(), pages.countPages());
         try (var computation = new VersionComputation(pages, runtime.getBackgroundWorkers(), peers)) {
@@ -259,6 +255,4 @@ final class VersionCalculator {
         return !date.isAfter(eventDate)
                 && !date.isBefore(eventDate.minusDays(VerificationParameters.MAX_LOOK_BACK_DAYS));
     }
-
-    
 }

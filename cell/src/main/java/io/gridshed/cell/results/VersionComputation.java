@@ -1,21 +1,16 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.node.BackgroundWorkers;
-
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.function.IntConsumer;
-
 import com.google.common.hash.HashCode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.cell.results.ComputedVersion.Page;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.gridshed.settlement.results.ResultSummary;
 import io.gridshed.settlement.verification.ControlSums;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
 
 /** Computes one version on a pool of threads and on peers, and hands its pages to one caller in order while later ones are computed. */
 final class VersionComputation implements AutoCloseable {
-    
 
     private final LocalPages local;
     private final BackgroundWorkers workers;
@@ -69,6 +64,4 @@ final class VersionComputation implements AutoCloseable {
     public void close() {
         rowPass.close();
     }
-
-    
 }

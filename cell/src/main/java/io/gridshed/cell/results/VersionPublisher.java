@@ -1,7 +1,5 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.node.BackgroundWorkers;
-
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.Iterables;
@@ -17,6 +15,7 @@ import io.gridshed.proto.results.ResultEntryOutcome;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.ComputePageRequest;
@@ -49,7 +48,6 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
@@ -67,7 +65,7 @@ final class VersionPublisher {
 
     private final VersionCalculator calculator;
     private final PageSharing sharing;
- private final BackgroundWorkers workers;
+    private final BackgroundWorkers workers;
     private final RegionConfig region;
     private final ResultSettings settings;
     private final PrivateKey signingKey;
@@ -77,7 +75,7 @@ final class VersionPublisher {
     private final ReplicatedLog log;
     private final ResultStore store;
     private final ComputationProgress progress = new ComputationProgress();
- private final ReentrantLock attemptLock = new ReentrantLock(true);
+    private final ReentrantLock attemptLock = new ReentrantLock(true);
 
     VersionPublisher(
             NodeContext context,
@@ -92,7 +90,7 @@ final class VersionPublisher {
         calculator = new VersionCalculator(context.runtime(), region, settings, control, source.getIntervalSeconds());
         sharing = new PageSharing(context, this::loadSharedInputs);
         workers = context.runtime().getBackgroundWorkers();
- this.settings = settings;
+        this.settings = settings;
         this.signingKey = signingKey;
         this.control = control;
         this.source = source;
@@ -278,8 +276,6 @@ final class VersionPublisher {
         }
     }
 
-    
-
     private PublishedManifest<RegionalManifest> runAttempt(VersionRequest request) {
         // A version that cannot be archived would block the reads of the earlier ones.
         log.awaitArchived(ArchiveScope.NEW_WRITE).join();
@@ -299,16 +295,17 @@ final class VersionPublisher {
         var parts = new PartWriter(
                 attemptId,
                 previous == null ? (_, _, _) -> false : previous::isUnchanged,
-                entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry)).thenRun(() -> progress.countStoredParts(entry.getPartsCount())));
+                entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry))
+                        .thenRun(() -> progress.countStoredParts(entry.getPartsCount())));
         ComputedVersion content = computeVersion(
                 cut,
                 readings,
                 page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
-        
+
         if (previous != null
                 && stage != ResultStage.FINAL
                 && !parts.hasChangedPage()
- && previous.getManifest().pageCount() == content.pageRoots().size()
+                && previous.getManifest().pageCount() == content.pageRoots().size()
                 && previous.getManifest().parameters().equals(parameters)) {
             return previous.published();
         }
@@ -326,7 +323,8 @@ final class VersionPublisher {
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
                 new RegionalManifest.Cut(cut.controlIndex(), attemptId),
                 parameters,
-                content.pageRoots().size(), content.computeRowsRoot(),
+                content.pageRoots().size(),
+                content.computeRowsRoot(),
                 content.summary().computeTotals(),
                 content.summary().summarizeStrata(content.controlSums()),
                 content.summary().summarizeIntervals(),

@@ -1,23 +1,21 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.results.proto.MeasuredRowsRequest;
-
-import io.gridshed.proto.payments.MeasuredRowList;
-import io.gridshed.settlement.payments.RowAttributor;
-import static java.util.Objects.requireNonNull;
-
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.EarlierRecord;
+import io.gridshed.proto.payments.MeasuredRowList;
 import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.server.results.proto.MeasuredRowsRequest;
 import io.gridshed.server.results.proto.PageView;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
+import io.gridshed.settlement.payments.RowAttributor;
 import io.gridshed.settlement.premises.PremisesSource;
 import io.gridshed.settlement.readings.ReadingSource;
 import io.gridshed.settlement.results.DeviceProof;
@@ -80,7 +78,10 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
         for (int pageIndex = first.getPageIndex(); pageIndex < request.getEndPageIndex(); pageIndex++) {
             for (ResultRow row : version.readRows(pageIndex)) {
                 attributor.addRow(
-                        row, requireNonNull(row.participant().program()), version.getManifest().parameters(), request.getHasCurrentDeviceRows());
+                        row,
+                        requireNonNull(row.participant().program()),
+                        version.getManifest().parameters(),
+                        request.getHasCurrentDeviceRows());
             }
         }
         return rows.build();

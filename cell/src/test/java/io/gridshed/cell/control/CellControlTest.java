@@ -208,7 +208,8 @@ class CellControlTest {
                 ByteSource.wrap("{\"reason\": \"oxygen \\ud83c\"}".getBytes(StandardCharsets.UTF_8)),
                 null,
                 TIMEOUT,
-                null, null);
+                null,
+                null);
 
         assertThat(operator.sendChange("cut-1", request).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
     }

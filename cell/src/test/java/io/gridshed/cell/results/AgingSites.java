@@ -201,7 +201,7 @@ final class AgingSites implements AutoCloseable {
 
     @Override
     public void close() {
-        
+
         storages.forEach(RecordStorage::close);
     }
 
@@ -315,7 +315,11 @@ final class AgingSites implements AutoCloseable {
                 calculator.createParameters(
                         cut, SettlementMethod.parseName("control_group"), emptySource.getIntervalSeconds(), List.of()));
         checkState(calculator
-                        .computeVersion(calculator.createInputs(cut, readings, null), List.of(), new ComputationProgress(), _ -> {})
+                        .computeVersion(
+                                calculator.createInputs(cut, readings, null),
+                                List.of(),
+                                new ComputationProgress(),
+                                _ -> {})
                         .summary()
                         .computeTotals()
                         .treatedCount()

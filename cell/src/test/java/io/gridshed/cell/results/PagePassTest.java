@@ -1,15 +1,13 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.node.BackgroundWorkers;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.gridshed.server.node.BackgroundWorkers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +29,7 @@ class PagePassTest {
             throw new IllegalStateException("The peer is down");
         });
         var workers = BackgroundWorkers.createPool(2);
- try (PagePass<Integer> pass = createPass()) {
+        try (PagePass<Integer> pass = createPass()) {
             pass.startPass(local, workers, List.of(pausedPeer, failedPeer));
 
             assertThat(IntStream.range(0, 100).map(pass::takeResult).toArray())
@@ -45,7 +43,7 @@ class PagePassTest {
     void throwsALocalFailure() {
         var failure = new IllegalStateException("A segment is corrupt");
         var workers = BackgroundWorkers.createPool(2);
- try (PagePass<Integer> pass = createPass()) {
+        try (PagePass<Integer> pass = createPass()) {
             pass.startPass(
                     createSource(() -> {
                         throw failure;

@@ -1,7 +1,5 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.node.BackgroundWorkers;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -21,6 +19,7 @@ import io.gridshed.proto.dispatch.StratumDesign;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.replication.DurableFiles;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.gridshed.settlement.readings.ReadingBatch;
 import io.gridshed.settlement.readings.ReadingBlock;
 import io.gridshed.settlement.readings.ReadingGrid;
@@ -41,7 +40,6 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ForkJoinPool;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -97,17 +95,19 @@ final class VerifierBenchmark {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         Path directory = Files.createTempDirectory("verifier-benchmark");
         try (var store = new SegmentStore(
-                        directory.resolve("store"),
-                        new ReadingGrid(INTERVAL_SECONDS),
-                        SegmentStore.DEFAULT_MEMTABLE_BYTES, Throwable::printStackTrace)) {
- var workers = BackgroundWorkers.createPool(Integer.parseInt(arguments[1]));
+                directory.resolve("store"),
+                new ReadingGrid(INTERVAL_SECONDS),
+                SegmentStore.DEFAULT_MEMTABLE_BYTES,
+                Throwable::printStackTrace)) {
+            var workers = BackgroundWorkers.createPool(Integer.parseInt(arguments[1]));
             storeReadings(store, deviceCount, windowIntervalCount);
             store.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("snapshot")));
             var readings = new StoredReadings(new StoreSource(store), /* premises= */ null, Long.MAX_VALUE, parameters);
             for (int run = 1; run <= 3; run++) {
                 long startCpuNanos = system.getProcessCpuTime();
                 Stopwatch stopwatch = Stopwatch.createStarted();
-                var computation = new VersionComputation(new LocalPages(participants, readings, null), workers, List.of());
+                var computation =
+                        new VersionComputation(new LocalPages(participants, readings, null), workers, List.of());
                 computation.sumControls(() -> {});
                 long contentBytes = 0;
                 for (int pageIndex = 0; pageIndex < participants.countPages(); pageIndex++) {

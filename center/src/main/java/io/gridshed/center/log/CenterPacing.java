@@ -1,8 +1,9 @@
 package io.gridshed.center.log;
 
-import io.gridshed.proto.center.CenterEntry;
-import io.gridshed.archive.Pacing;
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
+
+import io.gridshed.archive.Pacing;
+import io.gridshed.proto.center.CenterEntry;
 
 /** Selects the center's entries that slow to the archive's rate. Exemptions protect homes, so even a large import of them never waits. */
 public final class CenterPacing {

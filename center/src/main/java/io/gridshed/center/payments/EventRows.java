@@ -1,22 +1,14 @@
 package io.gridshed.center.payments;
 
-import java.util.ArrayList;
-import io.gridshed.server.node.BackgroundWorkers;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.function.IntConsumer;
-import io.gridshed.proto.payments.MeasuredRow;
-import io.gridshed.settlement.payments.PaymentWorkspace;
-import io.gridshed.settlement.payments.RowAttributor;
-import java.util.function.Supplier;
-
 import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.client.payments.ProgramRate;
+import io.gridshed.proto.payments.MeasuredRow;
 import io.gridshed.proto.payments.Rate;
 import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.gridshed.settlement.payments.HomeMeasurements;
-import io.gridshed.settlement.payments.ShedScale;
+import io.gridshed.settlement.payments.PaymentWorkspace;
+import io.gridshed.settlement.payments.RowAttributor;
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultStage;
@@ -27,12 +19,18 @@ import io.gridshed.settlement.verification.Participant;
 import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.VerificationParameters;
 import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,13 +46,18 @@ final class EventRows {
     private final ResultSource results;
     private final DeviceDirectory directory;
     private final List<ResultVersion> versions;
- private final BackgroundWorkers workers;
- private final PaymentWorkspace workspace;
+    private final BackgroundWorkers workers;
+    private final PaymentWorkspace workspace;
 
     /** @param versions the event's, oldest first; not empty */
-    EventRows(ResultSource results, DeviceDirectory directory, List<ResultVersion> versions, BackgroundWorkers workers, PaymentWorkspace workspace) {
- this.workers = workers;
- this.workspace = workspace;
+    EventRows(
+            ResultSource results,
+            DeviceDirectory directory,
+            List<ResultVersion> versions,
+            BackgroundWorkers workers,
+            PaymentWorkspace workspace) {
+        this.workers = workers;
+        this.workspace = workspace;
         this.results = results;
         this.directory = directory;
         this.versions = versions;
@@ -111,7 +114,7 @@ final class EventRows {
     }
 
     /** @param output is called on the workers */
- private void readRegion(String region, Consumer<List<MeasuredRow>> output) {
+    private void readRegion(String region, Consumer<List<MeasuredRow>> output) {
         for (MeterSource source : MeterSource.values()) {
             List<PublishedManifest<RegionalManifest>> newestFirst = listNewestFirst(region, source);
             if (newestFirst.isEmpty()) {
@@ -123,7 +126,8 @@ final class EventRows {
             Consumer<Stream<ResultRow>> attributeRows = rows -> {
                 List<MeasuredRow> measured = new ArrayList<>();
                 var attributor = new RowAttributor(row -> measured.add(row.build()));
-                rows.forEach(row -> attributor.addRow(row, getProgram(row.participant()), parameters, hasCurrentDeviceRows));
+                rows.forEach(
+                        row -> attributor.addRow(row, getProgram(row.participant()), parameters, hasCurrentDeviceRows));
                 output.accept(measured);
             };
             if (results.hasMeasuredRows(newest)) {
@@ -131,23 +135,36 @@ final class EventRows {
             } else {
                 readRows(newest, rows -> attributeRows.accept(rows.stream()));
             }
-            findEarlierControls(newestFirst).ifPresent(earlier ->
-                    readRows(earlier, rows -> attributeRows.accept(rows.stream().filter(row -> !row.participant().treated()))));
+            findEarlierControls(newestFirst)
+                    .ifPresent(earlier -> readRows(
+                            earlier,
+                            rows -> attributeRows.accept(rows.stream()
+                                    .filter(row -> !row.participant().treated()))));
         }
     }
 
-    private void readMeasuredRows(PublishedManifest<RegionalManifest> version, boolean hasCurrentDeviceRows, Consumer<List<MeasuredRow>> output) {
+    private void readMeasuredRows(
+            PublishedManifest<RegionalManifest> version,
+            boolean hasCurrentDeviceRows,
+            Consumer<List<MeasuredRow>> output) {
         int pageCount = version.manifest().pageCount();
         runConcurrently(Math.ceilDiv(pageCount, PAGES_PER_CALL), CONCURRENT_CALLS_PER_CELL, callIndex -> {
             int firstPageIndex = callIndex * PAGES_PER_CALL;
             processPages(
-                    results.readMeasuredRows(version, firstPageIndex, Math.min(pageCount, firstPageIndex + PAGES_PER_CALL), hasCurrentDeviceRows),
+                    results.readMeasuredRows(
+                            version,
+                            firstPageIndex,
+                            Math.min(pageCount, firstPageIndex + PAGES_PER_CALL),
+                            hasCurrentDeviceRows),
                     output);
         });
     }
 
     private void readRows(PublishedManifest<RegionalManifest> version, Consumer<List<ResultRow>> output) {
-        runConcurrently(version.manifest().pageCount(), CONCURRENT_CALLS_PER_CELL, pageIndex -> processPages(results.readRows(version, pageIndex), output));
+        runConcurrently(
+                version.manifest().pageCount(),
+                CONCURRENT_CALLS_PER_CELL,
+                pageIndex -> processPages(results.readRows(version, pageIndex), output));
     }
 
     /** Decodes an answer on a worker, since the threads that wait for the network also serve requests. */
@@ -156,7 +173,8 @@ final class EventRows {
     }
 
     private static void runConcurrently(int taskCount, int concurrentCount, IntConsumer task) {
-        IntStream.range(0, taskCount).boxed()
+        IntStream.range(0, taskCount)
+                .boxed()
                 .gather(Gatherers.mapConcurrent(concurrentCount, index -> {
                     task.accept(index);
                     return index;
@@ -183,8 +201,11 @@ final class EventRows {
     }
 
     /** Before format version 4, a day-matching version has no control rows, so those of an earlier method have the controls' credit. */
-    private static Optional<PublishedManifest<RegionalManifest>> findEarlierControls(List<PublishedManifest<RegionalManifest>> newestFirst) {
-        return hasControlRows(newestFirst.getFirst()) ? Optional.empty() : newestFirst.stream().filter(EventRows::hasControlRows).findFirst();
+    private static Optional<PublishedManifest<RegionalManifest>> findEarlierControls(
+            List<PublishedManifest<RegionalManifest>> newestFirst) {
+        return hasControlRows(newestFirst.getFirst())
+                ? Optional.empty()
+                : newestFirst.stream().filter(EventRows::hasControlRows).findFirst();
     }
 
     /** A row before method version 4 has no program. */

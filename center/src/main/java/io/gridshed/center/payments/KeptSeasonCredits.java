@@ -1,7 +1,5 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.settlement.results.ParallelMapper;
-
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.PaymentLedger;
@@ -20,6 +18,7 @@ import io.gridshed.settlement.payments.BookedEntitlements;
 import io.gridshed.settlement.payments.Entitlements;
 import io.gridshed.settlement.payments.SeasonEntitlements;
 import io.gridshed.settlement.payments.StoredEntitlements;
+import io.gridshed.settlement.results.ParallelMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;

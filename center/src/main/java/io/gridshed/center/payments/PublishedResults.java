@@ -1,10 +1,8 @@
 package io.gridshed.center.payments;
 
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.proto.payments.MeasuredRow;
-import java.util.function.Supplier;
-
 import io.gridshed.center.results.CenterResults;
+import io.gridshed.proto.payments.MeasuredRow;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.settlement.results.PublishedManifest;
@@ -12,9 +10,11 @@ import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultVersion;
 import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Reads the center's result versions, and their rows from the regions. */
-public record PublishedResults(NodeContext context, CenterReplica replica, CenterResults results) implements ResultSource {
+public record PublishedResults(NodeContext context, CenterReplica replica, CenterResults results)
+        implements ResultSource {
     @Override
     public List<ResultVersion> listVersions(String eventId) {
         return results.getVersions(eventId);
@@ -33,7 +33,10 @@ public record PublishedResults(NodeContext context, CenterReplica replica, Cente
 
     @Override
     public Supplier<List<MeasuredRow>> readMeasuredRows(
-            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows) {
+            PublishedManifest<RegionalManifest> version,
+            int firstPageIndex,
+            int endPageIndex,
+            boolean hasCurrentDeviceRows) {
         return connectToCell(version).readMeasuredRows(version, firstPageIndex, endPageIndex, hasCurrentDeviceRows);
     }
 

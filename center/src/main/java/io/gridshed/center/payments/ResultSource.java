@@ -1,13 +1,12 @@
 package io.gridshed.center.payments;
 
 import io.gridshed.proto.payments.MeasuredRow;
-import java.util.function.Supplier;
-
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultVersion;
 import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The published results that payments follow from. Calls block. */
 public interface ResultSource {
@@ -26,5 +25,8 @@ public interface ResultSource {
 
     /** As {@link #readRows}, for the output of {@link RowAttributor} on the pages before {@code endPageIndex}. */
     Supplier<List<MeasuredRow>> readMeasuredRows(
-            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows);
+            PublishedManifest<RegionalManifest> version,
+            int firstPageIndex,
+            int endPageIndex,
+            boolean hasCurrentDeviceRows);
 }

@@ -1,7 +1,5 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.settlement.payments.PaymentWorkspace;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -24,6 +22,7 @@ import io.gridshed.settlement.payments.BookedEntitlements;
 import io.gridshed.settlement.payments.Entitlements;
 import io.gridshed.settlement.payments.EventEntitlements;
 import io.gridshed.settlement.payments.HomeMeasurements;
+import io.gridshed.settlement.payments.PaymentWorkspace;
 import io.gridshed.settlement.payments.SeasonEntitlements;
 import io.gridshed.settlement.results.EventManifest;
 import io.gridshed.settlement.results.ResultVersion;
@@ -48,7 +47,7 @@ final class RunAttempt {
     private final CenterReplica replica;
     private final ResultSource results;
     private final RunResources resources;
- private final RunRecord run;
+    private final RunRecord run;
     private final RunWriter writer;
     private final PaymentLedger ledger;
     private final DeviceDirectory directory;
@@ -60,7 +59,7 @@ final class RunAttempt {
     private record PastEvent(String eventId, long startMillis, long endMillis, boolean wasCancelledBeforeStart) {}
 
     RunAttempt(CenterReplica replica, ResultSource results, RunResources resources, RunRecord run) {
- this.resources = resources;
+        this.resources = resources;
         this.replica = replica;
         this.results = results;
         this.run = run;

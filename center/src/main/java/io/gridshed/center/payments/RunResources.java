@@ -11,9 +11,13 @@ import java.util.function.Supplier;
  *
  * @param bufferBytes see {@link PaymentWorkspace#DEFAULT_BUFFER_BYTES}
  */
-public record RunResources(BackgroundWorkers workers, int bufferBytes, Supplier<SeekableByteChannel> openTemporaryFile) {
+public record RunResources(
+        BackgroundWorkers workers, int bufferBytes, Supplier<SeekableByteChannel> openTemporaryFile) {
     public static RunResources fromContext(NodeContext context) {
-        return new RunResources(context.runtime().getBackgroundWorkers(), PaymentWorkspace.DEFAULT_BUFFER_BYTES, context::openTemporaryFile);
+        return new RunResources(
+                context.runtime().getBackgroundWorkers(),
+                PaymentWorkspace.DEFAULT_BUFFER_BYTES,
+                context::openTemporaryFile);
     }
 
     PaymentWorkspace openWorkspace() {

@@ -1,25 +1,15 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.replication.AppliedEntry;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import io.gridshed.server.node.Futures;
-import java.util.Iterator;
-import io.gridshed.settlement.results.ParallelMapper;
-import io.gridshed.centerstate.PaymentLedger;
-
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.ByteString;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.PaymentLedger;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.proto.payments.LedgerItem;
 import io.gridshed.proto.payments.LedgerLine;
 import io.gridshed.proto.payments.LedgerPage;
-import io.gridshed.proto.payments.LineList;
 import io.gridshed.proto.payments.LineTotals;
 import io.gridshed.proto.payments.Omissions;
 import io.gridshed.proto.payments.PageList;
@@ -27,10 +17,17 @@ import io.gridshed.proto.payments.RunRecord;
 import io.gridshed.proto.payments.RunState;
 import io.gridshed.proto.payments.RunStep;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
+import io.gridshed.server.node.Futures;
 import io.gridshed.settlement.payments.BookedEntitlements;
 import io.gridshed.settlement.payments.Entitlements;
+import io.gridshed.settlement.results.ParallelMapper;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Appends the steps of one attempt at a run. It has a few small entries in flight at a time, so a cancel waits for at most those. */
@@ -40,8 +37,8 @@ final class RunWriter {
 
     private static final int MAX_IN_FLIGHT_BATCH_COUNT = 8;
 
- private final CenterReplica replica;
- private final ParallelMapper mapper;
+    private final CenterReplica replica;
+    private final ParallelMapper mapper;
     private final RunStep.Builder position;
 
     private record BucketPage(LedgerPage page, LineTotals totals) {}
@@ -57,7 +54,7 @@ final class RunWriter {
 
     /** Claims {@code run}, which fences all earlier attempts. Afterwards this node's state has all of their items. */
     RunWriter(CenterReplica replica, RunRecord run, ParallelMapper mapper) {
- this.mapper = mapper;
+        this.mapper = mapper;
         this.replica = replica;
         position = RunStep.newBuilder()
                 .setRunNumber(run.getRunNumber())
@@ -76,8 +73,10 @@ final class RunWriter {
         var batches = new BatchSender();
         boolean mayCompress = replica.isAtLeastVersion7();
         Iterator<BucketPage> pages = mapper.mapInOrder(
-                        RoaringBitmap.or(booked.getBuckets(), owed.getBuckets()).stream().boxed(),
-                        bucket -> createPage(bucket, booked.computeDifferences(owed, bucket), item.getIsKept(), mayCompress))
+                        RoaringBitmap.or(booked.getBuckets(), owed.getBuckets()).stream()
+                                .boxed(),
+                        bucket -> createPage(
+                                bucket, booked.computeDifferences(owed, bucket), item.getIsKept(), mayCompress))
                 .iterator();
         while (pages.hasNext()) {
             BucketPage next = pages.next();
@@ -110,15 +109,19 @@ final class RunWriter {
     }
 
     private void checkAccepted(byte[] result) {
-        if (!parseMessage(BoolValue.parser(), result, "The result of a run step").getValue()) {
+        if (!parseMessage(BoolValue.parser(), result, "The result of a run step")
+                .getValue()) {
             throw new FencedException(position);
         }
     }
 
     /** @param isPaid whether lost runs have paid the amounts */
-    private static BucketPage createPage(int bucket, List<LedgerLine> differences, boolean isPaid, boolean mayCompress) {
+    private static BucketPage createPage(
+            int bucket, List<LedgerLine> differences, boolean isPaid, boolean mayCompress) {
         List<LedgerLine> lines = isPaid
-                ? differences.stream().map(line -> line.toBuilder().clearAmountCents().build()).toList()
+                ? differences.stream()
+                        .map(line -> line.toBuilder().clearAmountCents().build())
+                        .toList()
                 : differences;
         long amountCents = 0;
         long noAccountCents = 0;
@@ -128,7 +131,11 @@ final class RunWriter {
         }
         return new BucketPage(
                 PaymentLedger.createPage(bucket, lines, mayCompress),
-                LineTotals.newBuilder().setLineCount(lines.size()).setAmountCents(amountCents).setNoAccountCents(noAccountCents).build());
+                LineTotals.newBuilder()
+                        .setLineCount(lines.size())
+                        .setAmountCents(amountCents)
+                        .setNoAccountCents(noAccountCents)
+                        .build());
     }
 
     /** Packs the pages of one item into entries. The log may apply those in any order. */
@@ -154,7 +161,8 @@ final class RunWriter {
 
         private void sendBatch() {
             awaitAppends(MAX_IN_FLIGHT_BATCH_COUNT - 1);
-            appends.addLast(replica.appendEntryAsync(CenterEntry.newBuilder().setRunStep(position.clone().setPages(batch))));
+            appends.addLast(replica.appendEntryAsync(
+                    CenterEntry.newBuilder().setRunStep(position.clone().setPages(batch))));
             batch.clear();
             batchBytes = 0;
         }

@@ -1,8 +1,6 @@
 package io.gridshed.center.results;
 
-import java.util.ArrayDeque;
 import com.google.common.collect.Collections2;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.center.requests.RequestRunner;
@@ -22,6 +20,7 @@ import io.gridshed.settlement.results.ResultTotals;
 import io.gridshed.settlement.results.ResultVersion;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +82,8 @@ final class VersionCollector {
                 versions.getRegions(request.getEventId()),
                 region -> List.of(regionClients.apply(region).requestVersion(request)),
                 failures);
-        Queue<Status> running = new ArrayDeque<>(Collections2.filter(failures, status -> status.getCode() == CellResultsClient.IN_PROGRESS));
+        Queue<Status> running = new ArrayDeque<>(
+                Collections2.filter(failures, status -> status.getCode() == CellResultsClient.IN_PROGRESS));
         if (!running.isEmpty()) {
             throw ProblemType.IN_PROGRESS.createException(describeFailures(running));
         }

@@ -1,13 +1,5 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.server.node.BackgroundWorkers;
-import java.nio.file.Files;
-import io.gridshed.proto.payments.MeasuredRow;
-import java.nio.channels.SeekableByteChannel;
-import java.nio.file.StandardOpenOption;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -36,12 +28,14 @@ import io.gridshed.proto.center.CreateEvent;
 import io.gridshed.proto.center.DeviceBatch;
 import io.gridshed.proto.center.EventRecord;
 import io.gridshed.proto.center.OperatorRequest;
+import io.gridshed.proto.payments.MeasuredRow;
 import io.gridshed.proto.premises.MeterBatch;
 import io.gridshed.proto.premises.MeterPeriod;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.registry.results.SignedManifest;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
@@ -58,7 +52,11 @@ import io.gridshed.settlement.verification.VerificationParameters;
 import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -70,14 +68,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A center on an in-memory log, with scripted result rows. */
 final class LedgerFixture implements ResultSource {
     static final Instant FIRST_DAY = Instant.parse("2026-07-01T17:00:00Z");
 
-    static final BackgroundWorkers WORKERS = BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
- private static final ObjectMapper LENIENT_MAPPER = new ObjectMapper().findAndRegisterModules();
+    static final BackgroundWorkers WORKERS =
+            BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
+    private static final ObjectMapper LENIENT_MAPPER = new ObjectMapper().findAndRegisterModules();
 
     final CenterReplica replica;
     final PaymentService payments;
@@ -255,14 +255,20 @@ final class LedgerFixture implements ResultSource {
 
     @Override
     public Supplier<List<MeasuredRow>> readMeasuredRows(
-            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows) {
+            PublishedManifest<RegionalManifest> version,
+            int firstPageIndex,
+            int endPageIndex,
+            boolean hasCurrentDeviceRows) {
         throw new UnsupportedOperationException();
     }
 
     static SeekableByteChannel openTemporaryFile() {
         try {
             return Files.newByteChannel(
-                    Files.createTempFile("ledger", null), StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+                    Files.createTempFile("ledger", null),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,7 +1,5 @@
 package io.gridshed.center.payments;
 
-import io.gridshed.settlement.results.ParallelMapper;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,7 @@ import io.gridshed.client.payments.HomeEarnings;
 import io.gridshed.client.payments.PaymentRun;
 import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.proto.payments.Omissions;
+import io.gridshed.settlement.results.ParallelMapper;
 import io.gridshed.settlement.verification.BaselineMethod;
 import io.gridshed.settlement.verification.MeterSource;
 import java.io.IOException;
@@ -376,7 +375,7 @@ class PaymentRunTest {
         long runNumber = center.startRun(END_DAY);
         PaymentLedger ledger = center.replica.readState(CenterState::getLedger);
         var deposed = new RunWriter(center.replica, ledger.getRun(runNumber), ParallelMapper.SEQUENTIAL);
- var _ = new RunWriter(center.replica, ledger.getRun(runNumber), ParallelMapper.SEQUENTIAL);
+        var _ = new RunWriter(center.replica, ledger.getRun(runNumber), ParallelMapper.SEQUENTIAL);
 
         assertThatThrownBy(() -> deposed.finishRun(Omissions.getDefaultInstance()))
                 .isInstanceOf(RunWriter.FencedException.class);

@@ -1,6 +1,5 @@
 package io.gridshed.cli.readings;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -323,7 +322,8 @@ class ReadingsCommandTest {
                 },
                 null,
                 request.attemptTimeout(),
-                null, null);
+                null,
+                null);
 
         try (OperatorClient client = OperatorClient.connectToSite(cluster, nodes, Duration.ZERO)) {
             await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {

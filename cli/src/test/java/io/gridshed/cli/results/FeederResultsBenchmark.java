@@ -1,16 +1,12 @@
 package io.gridshed.cli.results;
 
-import io.gridshed.server.archive.ArchivedLog;
-import java.util.function.Function;
-import io.gridshed.cell.readings.ReadingsArchiveRules;
-import java.io.UncheckedIOException;
-
 import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
+import io.gridshed.cell.readings.ReadingsArchiveRules;
 import io.gridshed.cell.results.CellResults;
 import io.gridshed.cell.results.ResultStore;
 import io.gridshed.center.results.CenterResults;
@@ -28,6 +24,7 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.LogKind;
@@ -36,6 +33,7 @@ import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.rpc.RpcServer;
 import io.gridshed.settlement.results.ResultTotals;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +42,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Times the automatic results of feeder events that end together, until the center lists them all. One process runs the
@@ -140,7 +139,8 @@ final class FeederResultsBenchmark {
                     centerChains.add(new ResultVersionChains());
                     logs.add(startCenterNode(context, centerChains.getLast(), closer));
                 } else {
-                    logs.add(startVoter(context, region, /* isArchived= */ false, closer).log());
+                    logs.add(startVoter(context, region, /* isArchived= */ false, closer)
+                            .log());
                 }
             }
             logs.forEach(log -> log.awaitReady().join());
@@ -184,18 +184,20 @@ final class FeederResultsBenchmark {
     private static ReplicatedLog startCenterNode(NodeContext context, ResultVersionChains chains, Closer closer)
             throws IOException {
         ReplicatedLog log = startLog(context, LogKind.CENTER, new ChainsStateMachine(chains));
- closer.register(log::close);
+        closer.register(log::close);
         closer.register(
                 CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _, _, _) -> true)::close);
         return log;
     }
 
-    static Voter startVoter(NodeContext context, FeederRegion region, boolean isArchived, Closer closer) throws IOException {
+    static Voter startVoter(NodeContext context, FeederRegion region, boolean isArchived, Closer closer)
+            throws IOException {
         ResultStore store = ResultStore.openStore(context);
         var stateMachine = new ResultsOnlyStateMachine(store);
         Function<StateMachine, ReplicatedLog> startReplica = applier -> startLog(context, LogKind.READINGS, applier);
         ReplicatedLog log = isArchived
-                ? ArchivedLog.startLog(context, LogKind.READINGS, stateMachine, ReadingsArchiveRules.createRules(null), startReplica)
+                ? ArchivedLog.startLog(
+                        context, LogKind.READINGS, stateMachine, ReadingsArchiveRules.createRules(null), startReplica)
                 : startReplica.apply(stateMachine);
         closer.register(log::close);
         CellResults results = CellResults.startResults(context, region, region, /* premises= */ null, log, store);

@@ -481,11 +481,10 @@ class ResultVersionsTest {
                 .toList();
     }
 
-
     @Test
     void makesNoVersionWhenOnlyTheEndOfACancelsRampHasPassed() throws IOException {
- startCluster("north");
- north.startEvent("E1", Duration.ofHours(2), 0, SimulatedRegion.TREATED);
+        startCluster("north");
+        north.startEvent("E1", Duration.ofHours(2), 0, SimulatedRegion.TREATED);
         north.advanceTime(Duration.ofMinutes(70));
         north.cancelEvent("E1", Duration.ofSeconds(30));
         north.addReadings(ResultCluster.createReadings());
@@ -493,13 +492,16 @@ class ResultVersionsTest {
         ResultVersion first = cluster.client.requestVersion("E1");
 
         north.advanceTime(Duration.ofSeconds(2));
-        assertThat(cluster.client.requestVersion("E1").event().hash()).isEqualTo(first.event().hash());
+        assertThat(cluster.client.requestVersion("E1").event().hash())
+                .isEqualTo(first.event().hash());
 
-        north.addReadings(List.of(new SimulatedRegion.Reading(SimulatedRegion.TREATED.getFirst(), 0, 1, SimulatedRegion.Kind.CORRECTION)));
+        north.addReadings(List.of(new SimulatedRegion.Reading(
+                SimulatedRegion.TREATED.getFirst(), 0, 1, SimulatedRegion.Kind.CORRECTION)));
         ResultVersion corrected = cluster.client.requestVersion("E1");
         assertThat(corrected.event().manifest().version()).isEqualTo(2);
-        cluster.client.forEachTreatedRow(first, (_, row) -> assertThat(row.participant().commands()).doesNotContain("release"));
-        cluster.client.forEachTreatedRow(corrected, (_, row) -> assertThat(row.participant().commands()).contains("release:cancel"));
+        cluster.client.forEachTreatedRow(
+                first, (_, row) -> assertThat(row.participant().commands()).doesNotContain("release"));
+        cluster.client.forEachTreatedRow(
+                corrected, (_, row) -> assertThat(row.participant().commands()).contains("release:cancel"));
     }
-
 }

@@ -204,7 +204,9 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
 
     void cancelEvent(String eventId, Duration ramp) {
         applyEntry(entry -> entry.setEventSpec(state.findEvent(eventId).orElseThrow().getSpec().toBuilder()
-                .setRevision(2).setCancelRampMillis(ramp.toMillis()).setIsCancelled(true)));
+                .setRevision(2)
+                .setCancelRampMillis(ramp.toMillis())
+                .setIsCancelled(true)));
     }
 
     /** Treats the present state as a backup that was taken now. {@link #finishRebuild} completes its restore. */

@@ -18,7 +18,7 @@ public enum ProblemType {
     UNAVAILABLE(503, "The service is unavailable"),
     PENDING(503, "The change is committed, but not yet in effect in every region"),
     IN_PROGRESS(503, "The computation continues. Repeat the request with the same idempotency key"),
- OUTCOME_UNKNOWN(504, "The outcome of the request is unknown"),
+    OUTCOME_UNKNOWN(504, "The outcome of the request is unknown"),
     CENTER_ROLLED_BACK(504, "The outcome of the request is unknown until the center is restored");
 
     private final int statusCode;

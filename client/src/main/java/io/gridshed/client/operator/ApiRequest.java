@@ -35,9 +35,10 @@ public record ApiRequest(
         ByteSource body,
         @Nullable String idempotencyKey,
         Duration attemptTimeout,
-        @Nullable Duration hedgeDelay, @Nullable Duration preferredWait) {
- public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
- public static final String PREFER_HEADER = "Prefer";
+        @Nullable Duration hedgeDelay,
+        @Nullable Duration preferredWait) {
+    public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+    public static final String PREFER_HEADER = "Prefer";
 
     private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(1);
     private static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(25);
@@ -55,7 +56,8 @@ public record ApiRequest(
                     .replace("+", "%20");
             target = target.replaceFirst("\\{\\w*}", Matcher.quoteReplacement(segment));
         }
-        return new ApiRequest(method, target, MediaTypes.JSON, ByteSource.empty(), null, DEFAULT_ATTEMPT_TIMEOUT, null, null);
+        return new ApiRequest(
+                method, target, MediaTypes.JSON, ByteSource.empty(), null, DEFAULT_ATTEMPT_TIMEOUT, null, null);
     }
 
     /** Adds a query parameter, unless {@code value} is null. */
@@ -64,13 +66,15 @@ public record ApiRequest(
             return this;
         }
         String parameter = (target.contains("?") ? "&" : "?") + name + "=" + URLEncoder.encode(value.toString(), UTF_8);
-        return new ApiRequest(method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay, preferredWait);
+        return new ApiRequest(
+                method, target + parameter, mediaType, body, idempotencyKey, attemptTimeout, hedgeDelay, preferredWait);
     }
 
     public ApiRequest withJson(Object value) {
         try {
             ByteSource json = ByteSource.wrap(Mappers.JSON.writeValueAsBytes(value));
-            return new ApiRequest(method, target, MediaTypes.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay, preferredWait);
+            return new ApiRequest(
+                    method, target, MediaTypes.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay, preferredWait);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -82,7 +86,14 @@ public record ApiRequest(
             throw new InvalidInputException(file + ": the file does not exist or is not readable");
         }
         return new ApiRequest(
-                method, target, fileMediaType, MoreFiles.asByteSource(file), idempotencyKey, UPLOAD_TIMEOUT, null, preferredWait);
+                method,
+                target,
+                fileMediaType,
+                MoreFiles.asByteSource(file),
+                idempotencyKey,
+                UPLOAD_TIMEOUT,
+                null,
+                preferredWait);
     }
 
     public ApiRequest withPreferredWait(Duration wait) {

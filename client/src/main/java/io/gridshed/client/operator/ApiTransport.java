@@ -254,7 +254,7 @@ final class ApiTransport implements AutoCloseable {
     private static boolean isRetryable(Problem problem) {
         return RETRYABLE_STATUS_CODES.contains(problem.status())
                 && !problem.hasType(ProblemType.PENDING)
- && !problem.hasType(ProblemType.IN_PROGRESS)
+                && !problem.hasType(ProblemType.IN_PROGRESS)
                 && !problem.hasType(ProblemType.CENTER_ROLLED_BACK);
     }
 
@@ -268,7 +268,8 @@ final class ApiTransport implements AutoCloseable {
             builder.header("Expect", "100-continue");
         }
         if (request.preferredWait() != null) {
-            builder.header(ApiRequest.PREFER_HEADER, "wait=" + request.preferredWait().toSeconds());
+            builder.header(
+                    ApiRequest.PREFER_HEADER, "wait=" + request.preferredWait().toSeconds());
         }
         String key = request.idempotencyKey();
         return key == null ? builder : builder.header(ApiRequest.IDEMPOTENCY_KEY_HEADER, key);

@@ -1,9 +1,7 @@
 package io.gridshed.client.results;
 
-import java.util.function.Consumer;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.settlement.results.DeviceProof;
@@ -17,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -35,7 +34,7 @@ public final class ResultsClient {
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(4);
 
- /** Longer than a large region takes to compute a view, because a second request repeats the computation. */
+    /** Longer than a large region takes to compute a view, because a second request repeats the computation. */
     private static final Duration REQUEST_HEDGE_DELAY = Duration.ofSeconds(30);
 
     private final OperatorClient client;

@@ -1,13 +1,12 @@
 package io.gridshed.server.archive;
 
-import io.gridshed.archive.AppendPacer;
-import io.gridshed.replication.AppliedEntry;
-import io.gridshed.archive.Pacing;
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
+import io.gridshed.archive.AppendPacer;
 import io.gridshed.archive.Archiver;
 import io.gridshed.archive.ArchiverState;
+import io.gridshed.archive.Pacing;
+import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.server.node.LogKind;
@@ -49,7 +48,7 @@ final class ArchiveService implements AutoCloseable {
     private final Consumer<Throwable> haltNode;
     private final Signal writeSignal;
     private final Signal snapshotSignal;
- private final Signal pacingSignal;
+    private final Signal pacingSignal;
     private final Lock lock = new ReentrantLock();
     private final Condition progressed = lock.newCondition();
     private final List<Demand> demands = new CopyOnWriteArrayList<>();
@@ -73,7 +72,7 @@ final class ArchiveService implements AutoCloseable {
         haltNode = context.runtime()::haltNode;
         writeSignal = new Signal(waiter);
         snapshotSignal = new Signal(waiter);
- pacingSignal = new Signal(waiter);
+        pacingSignal = new Signal(waiter);
     }
 
     void startTasks(NodeContext context, LogKind kind) {
@@ -118,7 +117,7 @@ final class ArchiveService implements AutoCloseable {
     @Override
     public void close() {
         archiver.getPacer().releaseEntries();
- tasks.closeAndWait();
+        tasks.closeAndWait();
     }
 
     private boolean isSatisfied(Demand demand) {
@@ -170,8 +169,8 @@ final class ArchiveService implements AutoCloseable {
             lastFailedAttempt = attempt;
         }
         signalProgress();
- archiver.getPacer().admitEntries();
- if (archiver.isSnapshotDue()) {
+        archiver.getPacer().admitEntries();
+        if (archiver.isSnapshotDue()) {
             snapshotSignal.notifyWaiter();
         }
         if (lastFailedAttempt == attempt) {

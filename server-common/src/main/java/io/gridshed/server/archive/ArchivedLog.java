@@ -1,12 +1,11 @@
 package io.gridshed.server.archive;
 
-import io.gridshed.archive.Pacing;
-
 import com.google.common.base.Ticker;
 import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.archive.Archiver;
 import io.gridshed.archive.LogArchive;
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.archive.Pacing;
 import io.gridshed.archive.RecordingStateMachine;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
@@ -32,7 +31,7 @@ public final class ArchivedLog implements ReplicatedLog {
     private final RecordingStateMachine stateMachine;
     private final ArchiveService service;
     private final ObjectStore store;
- private final Rules rules;
+    private final Rules rules;
 
     /**
      * What a log's archive must order.
@@ -41,7 +40,10 @@ public final class ArchivedLog implements ReplicatedLog {
      * @param getPacing classifies an entry before it is appended
      * @param prerequisite the log to whose entries those of this one refer, and which is therefore archived first
      */
-    public record Rules(Predicate<byte[]> isGated, Function<byte[], Pacing> getPacing, @Nullable ReplicatedLog prerequisite) {
+    public record Rules(
+            Predicate<byte[]> isGated,
+            Function<byte[], Pacing> getPacing,
+            @Nullable ReplicatedLog prerequisite) {
         public static final Rules NONE = new Rules(_ -> false, _ -> Pacing.NONE, null);
 
         private long awaitPrerequisite() {
@@ -54,8 +56,12 @@ public final class ArchivedLog implements ReplicatedLog {
     }
 
     private ArchivedLog(
-            ReplicatedLog log, RecordingStateMachine stateMachine, ArchiveService service, ObjectStore store, Rules rules) {
- this.rules = rules;
+            ReplicatedLog log,
+            RecordingStateMachine stateMachine,
+            ArchiveService service,
+            ObjectStore store,
+            Rules rules) {
+        this.rules = rules;
         this.log = log;
         this.stateMachine = stateMachine;
         this.service = service;

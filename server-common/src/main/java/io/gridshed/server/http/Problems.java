@@ -44,7 +44,7 @@ public final class Problems {
             case INVALID_ARGUMENT -> ProblemType.INVALID_REQUEST.createProblem(detail);
             case NOT_FOUND -> ProblemType.NOT_FOUND.createProblem(detail);
             case ALREADY_EXISTS -> ProblemType.IN_PROGRESS.createProblem(detail);
- case FAILED_PRECONDITION -> ProblemType.REFUSED.createProblem(detail);
+            case FAILED_PRECONDITION -> ProblemType.REFUSED.createProblem(detail);
             case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> ProblemType.UNAVAILABLE.createProblem(detail);
             // The peer does not list this node, which is new or has been replaced.
             case UNAUTHENTICATED -> ProblemType.UNAVAILABLE.createProblem(detail);

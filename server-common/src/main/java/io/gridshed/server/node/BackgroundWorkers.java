@@ -1,16 +1,16 @@
 package io.gridshed.server.node;
 
+import io.gridshed.settlement.results.ParallelMapper;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.concurrent.LinkedBlockingQueue;
-import io.gridshed.settlement.results.ParallelMapper;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** The threads on which a node computes results and payment runs. They use only the CPU time that commands and uploads leave. */
 public final class BackgroundWorkers implements Executor, ParallelMapper {
@@ -32,8 +32,14 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
 
     /** The threads are daemons, and end when they have been idle for a minute. */
     public static BackgroundWorkers createPool(int threadCount) {
-        ThreadFactory threads = Thread.ofPlatform().name("background-", 0).daemon().factory();
-        var pool = new ThreadPoolExecutor(threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(),
+        ThreadFactory threads =
+                Thread.ofPlatform().name("background-", 0).daemon().factory();
+        var pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
                 task -> threads.newThread(() -> {
                     ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
                     task.run();
@@ -65,6 +71,7 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
     public <T, R> Stream<R> mapInOrder(Stream<T> items, Function<T, R> mapper) {
         return threadCount == 1
                 ? items.map(item -> computeValue(() -> mapper.apply(item)))
-                : items.gather(Gatherers.mapConcurrent(ITEMS_PER_THREAD * threadCount, item -> computeValue(() -> mapper.apply(item))));
+                : items.gather(Gatherers.mapConcurrent(
+                        ITEMS_PER_THREAD * threadCount, item -> computeValue(() -> mapper.apply(item))));
     }
 }

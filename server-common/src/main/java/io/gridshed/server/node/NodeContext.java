@@ -1,7 +1,6 @@
 package io.gridshed.server.node;
 
 import com.google.common.base.Ticker;
-
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;

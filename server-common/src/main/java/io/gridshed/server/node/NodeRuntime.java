@@ -27,7 +27,7 @@ public interface NodeRuntime extends TaskThreads {
 
     ArchiveLimits getArchiveLimits();
 
- BackgroundWorkers getBackgroundWorkers();
+    BackgroundWorkers getBackgroundWorkers();
 
     /** See {@link RecordStorage#createOnDisk}. */
     RecordStorage createRecordStorage(Path directory);

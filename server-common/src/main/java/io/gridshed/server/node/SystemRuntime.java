@@ -20,7 +20,8 @@ import java.util.random.RandomGenerator;
 /** The runtime of a real node. */
 final class SystemRuntime implements NodeRuntime {
     private final SecureRandom random = new SecureRandom();
-    private final BackgroundWorkers backgroundWorkers = BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
+    private final BackgroundWorkers backgroundWorkers =
+            BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
 
     /** Platform threads are preempted, so requests that occupy every carrier of virtual threads delay no task. */
     @Override

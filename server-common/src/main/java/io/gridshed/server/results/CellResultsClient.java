@@ -1,19 +1,12 @@
 package io.gridshed.server.results;
 
-import io.gridshed.server.results.proto.MeasuredRowsRequest;
-
-import io.gridshed.proto.payments.MeasuredRow;
-import io.gridshed.proto.payments.MeasuredRowList;
-import java.util.function.Supplier;
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
-
-import java.util.function.BiFunction;
-import io.grpc.StatusRuntimeException;
-import java.util.UUID;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
+import io.gridshed.proto.payments.MeasuredRow;
+import io.gridshed.proto.payments.MeasuredRowList;
 import io.gridshed.proto.results.SignedDocument;
 import io.gridshed.registry.results.SignedManifest;
 import io.gridshed.server.node.Futures;
@@ -21,6 +14,7 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.proto.CompressedJson;
 import io.gridshed.server.results.proto.ListVersionsRequest;
 import io.gridshed.server.results.proto.ManifestList;
+import io.gridshed.server.results.proto.MeasuredRowsRequest;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
@@ -38,11 +32,15 @@ import io.gridshed.settlement.results.RegionalView;
 import io.gridshed.settlement.results.SummedLoad;
 import io.gridshed.settlement.verification.ResultRow;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Calls one region's result service. Every method blocks, and fails with a gRPC status. */
 public final class CellResultsClient {
@@ -98,7 +96,9 @@ public final class CellResultsClient {
                 .setMethod(method)
                 .build();
         return ResultEncoding.decompressJson(
-                pollComputation(request, RegionResultsServiceBlockingStub::computeView).getContent(), RegionalView.class);
+                pollComputation(request, RegionResultsServiceBlockingStub::computeView)
+                        .getContent(),
+                RegionalView.class);
     }
 
     /** Fails and waits as {@link #requestVersion} does. */
@@ -121,19 +121,26 @@ public final class CellResultsClient {
     /** Returns a function that decodes the answer. Fails with NOT_FOUND if the cell has lost {@code version}. */
     public Supplier<List<ResultRow>> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
         ByteString content = readPageJson(createPageRequest(version, pageIndex));
-        return () -> ResultEncoding.decompressJson(content, ResultResponses.Rows.class).rows();
+        return () -> ResultEncoding.decompressJson(content, ResultResponses.Rows.class)
+                .rows();
     }
 
     /** As {@link #readRows}, for what a payment run needs of the pages before {@code endPageIndex}. It needs cluster version 7. */
     public Supplier<List<MeasuredRow>> readMeasuredRows(
-            PublishedManifest<RegionalManifest> version, int firstPageIndex, int endPageIndex, boolean hasCurrentDeviceRows) {
+            PublishedManifest<RegionalManifest> version,
+            int firstPageIndex,
+            int endPageIndex,
+            boolean hasCurrentDeviceRows) {
         var request = MeasuredRowsRequest.newBuilder()
                 .setFirstPage(createPageRequest(version, firstPageIndex))
                 .setEndPageIndex(endPageIndex)
                 .setHasCurrentDeviceRows(hasCurrentDeviceRows)
                 .build();
-        ByteString content = callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.readMeasuredRows(request)).getContent();
-        return () -> parseMessage(MeasuredRowList.parser(), ResultEncoding.decompressBytes(content), "The measured rows").getRowsList();
+        ByteString content = callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.readMeasuredRows(request))
+                .getContent();
+        return () -> parseMessage(
+                        MeasuredRowList.parser(), ResultEncoding.decompressBytes(content), "The measured rows")
+                .getRowsList();
     }
 
     private static ReadPageRequest createPageRequest(PublishedManifest<RegionalManifest> version, int pageIndex) {
@@ -158,9 +165,11 @@ public final class CellResultsClient {
         return callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, call).getContent();
     }
 
-    private <R> R pollComputation(VersionRequest request, BiFunction<RegionResultsServiceBlockingStub, VersionRequest, R> call) {
+    private <R> R pollComputation(
+            VersionRequest request, BiFunction<RegionResultsServiceBlockingStub, VersionRequest, R> call) {
         VersionRequest poll = request.toBuilder()
-                .setRequestId(request.getRequestId().isEmpty() ? UUID.randomUUID().toString() : request.getRequestId())
+                .setRequestId(
+                        request.getRequestId().isEmpty() ? UUID.randomUUID().toString() : request.getRequestId())
                 .setWaitSeconds(request.getWaitSeconds() > 0 ? request.getWaitSeconds() : POLL_SECONDS)
                 .build();
         while (true) {

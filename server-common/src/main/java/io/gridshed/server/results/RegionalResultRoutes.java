@@ -126,11 +126,7 @@ public final class RegionalResultRoutes {
     private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
         CellResultsClient client = getClient(request);
         ResultRequest body = request.readJson(ResultRequest.class);
-        auditor.runRequest(
-                request,
-                body,
-                () -> client.requestVersion(
-                        VersionRequests.createRequest(body, request)));
+        auditor.runRequest(request, body, () -> client.requestVersion(VersionRequests.createRequest(body, request)));
         return listVersions(request);
     }
 

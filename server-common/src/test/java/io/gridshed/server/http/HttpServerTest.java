@@ -269,7 +269,8 @@ class HttpServerTest {
                 ByteSource.wrap(body.getBytes(StandardCharsets.UTF_8)),
                 null,
                 Duration.ofMinutes(1),
-                null, null);
+                null,
+                null);
     }
 
     private Problem captureProblem(ApiRequest request) {

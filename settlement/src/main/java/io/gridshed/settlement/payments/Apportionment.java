@@ -6,14 +6,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.LongUnaryOperator;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Divides an integer in proportion to weights, by the largest remainder method. The shares sum to the total, and each is less than 1
@@ -36,10 +33,14 @@ final class Apportionment {
         NavigableMap<Long, LongList> weightsByRemainder = new TreeMap<>();
         long undividedCount = total;
         for (long weight : countsByWeight.keySet().toLongArray()) {
-            BigInteger[] division = BigInteger.valueOf(total).multiply(BigInteger.valueOf(weight)).divideAndRemainder(weightSum);
+            BigInteger[] division = BigInteger.valueOf(total)
+                    .multiply(BigInteger.valueOf(weight))
+                    .divideAndRemainder(weightSum);
             sharesByWeight.put(weight, division[0].longValueExact());
             undividedCount -= division[0].longValueExact() * countsByWeight.get(weight);
-            weightsByRemainder.computeIfAbsent(division[1].longValueExact(), _ -> new LongArrayList()).add(weight);
+            weightsByRemainder
+                    .computeIfAbsent(division[1].longValueExact(), _ -> new LongArrayList())
+                    .add(weight);
         }
         for (LongList weights : weightsByRemainder.descendingMap().values()) {
             long count = weights.longStream().map(countsByWeight).sum();
@@ -56,7 +57,9 @@ final class Apportionment {
     static long[] divideTotal(long total, long[] weights) {
         var countsByWeight = new Long2LongOpenHashMap(weights.length);
         Arrays.stream(weights).forEach(weight -> countsByWeight.addTo(weight, 1));
-        return Arrays.stream(weights).map(new Apportionment(total, countsByWeight).createDivider(0)).toArray();
+        return Arrays.stream(weights)
+                .map(new Apportionment(total, countsByWeight).createDivider(0))
+                .toArray();
     }
 
     static long sumWeights(Long2LongMap countsByWeight) {

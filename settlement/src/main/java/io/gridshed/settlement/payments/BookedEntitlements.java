@@ -1,7 +1,5 @@
 package io.gridshed.settlement.payments;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Iterables;
 import io.gridshed.centerstate.PaymentLedger;
 import io.gridshed.proto.payments.LedgerItem;

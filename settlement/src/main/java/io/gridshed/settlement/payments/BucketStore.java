@@ -1,14 +1,13 @@
 package io.gridshed.settlement.payments;
 
-import java.io.ByteArrayOutputStream;
-
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -58,9 +57,12 @@ final class BucketStore {
         }
         ByteBuffer content = ByteBuffer.allocate(bucket.totalLength);
         for (int index = 0; index < bucket.positions.size(); index++) {
-            workspace.readBytes(bucket.positions.getLong(index), content.limit(content.position() + bucket.lengths.getInt(index)));
+            workspace.readBytes(
+                    bucket.positions.getLong(index), content.limit(content.position() + bucket.lengths.getInt(index)));
         }
-        return content.limit(bucket.totalLength).put(bucket.buffered.toByteArray()).array();
+        return content.limit(bucket.totalLength)
+                .put(bucket.buffered.toByteArray())
+                .array();
     }
 
     private void writeBuffers() {

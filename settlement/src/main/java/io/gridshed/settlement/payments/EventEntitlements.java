@@ -1,30 +1,23 @@
 package io.gridshed.settlement.payments;
 
-import java.util.HashSet;
-import io.gridshed.proto.payments.LineList;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.function.LongUnaryOperator;
-import io.gridshed.centerstate.PaymentLedger;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
+import io.gridshed.centerstate.PaymentLedger;
 import io.gridshed.proto.payments.LedgerLine;
+import io.gridshed.proto.payments.LineList;
 import io.gridshed.proto.payments.ProgramPool;
-import io.gridshed.proto.payments.Rate;
 import io.gridshed.settlement.payments.HomeMeasurements.HomeLine;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -52,7 +45,9 @@ public final class EventEntitlements implements Entitlements {
         int unmeasuredCount;
 
         void addSums(ProgramSums other) {
-            other.countsByWeight.long2LongEntrySet().fastForEach(entry -> countsByWeight.addTo(entry.getLongKey(), entry.getLongValue()));
+            other.countsByWeight
+                    .long2LongEntrySet()
+                    .fastForEach(entry -> countsByWeight.addTo(entry.getLongKey(), entry.getLongValue()));
             verifiedWh += other.verifiedWh;
             unmeasuredCount += other.unmeasuredCount;
         }
@@ -78,15 +73,24 @@ public final class EventEntitlements implements Entitlements {
         this.measurements = measurements;
         PaymentWorkspace workspace = measurements.getWorkspace();
         measuredLines = new BucketStore(workspace);
-        workspace.mapper.mapInOrder(measurements.getBuckets().stream().boxed(), this::sumBucket).forEachOrdered(bucket -> {
-            estimatedHomeCount += bucket.estimatedHomeCount;
-            bucket.sumsByProgram.forEach((program, sums) -> sumsByProgram.computeIfAbsent(program, _ -> new ProgramSums()).addSums(sums));
-        });
+        workspace
+                .mapper
+                .mapInOrder(measurements.getBuckets().stream().boxed(), this::sumBucket)
+                .forEachOrdered(bucket -> {
+                    estimatedHomeCount += bucket.estimatedHomeCount;
+                    bucket.sumsByProgram.forEach((program, sums) -> sumsByProgram
+                            .computeIfAbsent(program, _ -> new ProgramSums())
+                            .addSums(sums));
+                });
         sumsByProgram.forEach(this::dividePool);
         Map<String, TieCounts> totalTies = new HashMap<>();
-        workspace.mapper.mapInOrder(getBuckets().stream().boxed(), bucket -> Map.entry(bucket, countTies(bucket)))
+        workspace
+                .mapper
+                .mapInOrder(getBuckets().stream().boxed(), bucket -> Map.entry(bucket, countTies(bucket)))
                 .forEachOrdered(bucket -> bucket.getValue().forEach((program, ties) -> {
-                    getDivision(program).precedingTies.put(bucket.getKey(), totalTies.getOrDefault(program, TieCounts.NONE));
+                    getDivision(program)
+                            .precedingTies
+                            .put(bucket.getKey(), totalTies.getOrDefault(program, TieCounts.NONE));
                     totalTies.merge(program, ties, TieCounts::addCounts);
                 }));
     }
@@ -115,7 +119,8 @@ public final class EventEntitlements implements Entitlements {
         Map<String, Dividers> dividersByProgram = new HashMap<>();
         List<LedgerLine> lines = new ArrayList<>();
         for (LedgerLine home : readLines(bucket)) {
-            Dividers dividers = dividersByProgram.computeIfAbsent(home.getProgram(), program -> createDividers(program, bucket));
+            Dividers dividers =
+                    dividersByProgram.computeIfAbsent(home.getProgram(), program -> createDividers(program, bucket));
             lines.add(home.toBuilder()
                     .setCreditedWh(dividers.energy.applyAsLong(getWeight(home)))
                     .setEnergyCents(dividers.cents.applyAsLong(getWeight(home)))
@@ -140,7 +145,8 @@ public final class EventEntitlements implements Entitlements {
             }
             lines.addLines(home);
         }
-        measuredLines.appendBytes(new int[] {bucket}, new byte[][] {lines.build().toByteArray()});
+        measuredLines.appendBytes(
+                new int[] {bucket}, new byte[][] {lines.build().toByteArray()});
         return new BucketSums(bucketSums, estimatedHomeIds.size());
     }
 
@@ -154,8 +160,12 @@ public final class EventEntitlements implements Entitlements {
                 .multiply(BigDecimal.valueOf(microUsdPerKwh, PRODUCT_SCALE))
                 .setScale(0, RoundingMode.HALF_UP)
                 .longValueExact();
-        divisionsByProgram.put(program, new Division(
-                new Apportionment(payableWh, sums.countsByWeight), new Apportionment(cents, sums.countsByWeight), new HashMap<>()));
+        divisionsByProgram.put(
+                program,
+                new Division(
+                        new Apportionment(payableWh, sums.countsByWeight),
+                        new Apportionment(cents, sums.countsByWeight),
+                        new HashMap<>()));
         pools.add(ProgramPool.newBuilder()
                 .setProgram(program)
                 .setVerifiedWh(sums.verifiedWh)
@@ -168,7 +178,8 @@ public final class EventEntitlements implements Entitlements {
         Map<String, TieCounts> tiesByProgram = new HashMap<>();
         for (LedgerLine home : readLines(bucket)) {
             Division division = getDivision(home.getProgram());
-            var ties = new TieCounts(division.energy.isTied(getWeight(home)) ? 1 : 0, division.cents.isTied(getWeight(home)) ? 1 : 0);
+            var ties = new TieCounts(
+                    division.energy.isTied(getWeight(home)) ? 1 : 0, division.cents.isTied(getWeight(home)) ? 1 : 0);
             if (!ties.equals(TieCounts.NONE)) {
                 tiesByProgram.merge(home.getProgram(), ties, TieCounts::addCounts);
             }

@@ -1,29 +1,18 @@
 package io.gridshed.settlement.payments;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Ints;
 import io.gridshed.centerstate.PaymentLedger;
 import io.gridshed.proto.payments.LedgerLine;
 import io.gridshed.proto.payments.MeasuredRow;
 import io.gridshed.proto.payments.MeasuredRowList;
 import io.gridshed.proto.payments.Participation;
 import io.gridshed.proto.payments.Rate;
-import io.gridshed.settlement.verification.MeterSource;
-import io.gridshed.settlement.verification.MissedRelease;
-import io.gridshed.settlement.verification.OtherHome;
-import io.gridshed.settlement.verification.Participant;
-import io.gridshed.settlement.verification.ResultFlag;
-import io.gridshed.settlement.verification.ResultRow;
-import io.gridshed.settlement.verification.VerificationParameters;
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +21,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongUnaryOperator;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -99,7 +88,9 @@ public final class HomeMeasurements {
                         .build()
                         .toByteArray());
             } else {
-                unratedProgramsBySource.computeIfAbsent(sourceNumber, _ -> ConcurrentHashMap.newKeySet()).add(program);
+                unratedProgramsBySource
+                        .computeIfAbsent(sourceNumber, _ -> ConcurrentHashMap.newKeySet())
+                        .add(program);
             }
         }
         rowsByBucket.appendBytes(buckets.toIntArray(), contents.toArray(byte[][]::new));
@@ -116,12 +107,11 @@ public final class HomeMeasurements {
      */
     public void keepBookedHomes(Entitlements booked, Predicate<String> isInUnreadRegion) {
         for (int bucket : booked.getBuckets()) {
-            Set<String> homeIds = readRows(bucket).stream().map(MeasuredRow::getHomeId).collect(Collectors.toSet());
+            Set<String> homeIds =
+                    readRows(bucket).stream().map(MeasuredRow::getHomeId).collect(Collectors.toSet());
             booked.listLines(bucket).stream()
-                    .filter(line ->
-                            !homeIds.contains(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId()))
-                    .forEach(line ->
-                            addRow(convertLine(line).setIsBooked(true)));
+                    .filter(line -> !homeIds.contains(line.getHomeId()) || isInUnreadRegion.test(line.getHomeId()))
+                    .forEach(line -> addRow(convertLine(line).setIsBooked(true)));
         }
     }
 
@@ -170,7 +160,8 @@ public final class HomeMeasurements {
         rows.sort(Comparator.comparing(MeasuredRow::getHomeId));
         List<HomeLine> lines = new ArrayList<>();
         for (int start = 0, end = 1; start < rows.size(); end++) {
-            if (end == rows.size() || !rows.get(end).getHomeId().equals(rows.get(start).getHomeId())) {
+            if (end == rows.size()
+                    || !rows.get(end).getHomeId().equals(rows.get(start).getHomeId())) {
                 addHomeLines(rows.subList(start, end), lines);
                 start = end;
             }
@@ -180,7 +171,8 @@ public final class HomeMeasurements {
 
     private List<MeasuredRow> readRows(int bucket) {
         List<MeasuredRow> rows = new ArrayList<>(
-                parseMessage(MeasuredRowList.parser(), rowsByBucket.readBucket(bucket), "The rows of a bucket").getRowsList());
+                parseMessage(MeasuredRowList.parser(), rowsByBucket.readBucket(bucket), "The rows of a bucket")
+                        .getRowsList());
         if (!discardedSources.isEmpty()) {
             rows.removeIf(row -> discardedSources.contains(row.getSourceNumber()));
         }

@@ -1,15 +1,14 @@
 package io.gridshed.settlement.payments;
 
+import io.gridshed.settlement.results.ParallelMapper;
 import java.io.EOFException;
-
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import io.gridshed.settlement.results.ParallelMapper;
 import java.nio.channels.SeekableByteChannel;
 import java.util.function.Supplier;
-import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** The threads and the temporary file with which the amounts of one event are computed. Thread-safe. */
 public final class PaymentWorkspace implements AutoCloseable {

@@ -1,8 +1,5 @@
 package io.gridshed.settlement.payments;
 
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.function.LongUnaryOperator;
 import io.gridshed.proto.payments.MeasuredRow;
 import io.gridshed.settlement.verification.MeterSource;
 import io.gridshed.settlement.verification.MissedRelease;
@@ -11,6 +8,9 @@ import io.gridshed.settlement.verification.Participant;
 import io.gridshed.settlement.verification.ResultFlag;
 import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.VerificationParameters;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Says what each result row means for the pay of its homes and programs. It needs no rate and no other row, so a cell can apply it.
@@ -20,7 +20,9 @@ import io.gridshed.settlement.verification.VerificationParameters;
 public record RowAttributor(Consumer<MeasuredRow.Builder> output) {
     /** @param hasCurrentDeviceRows see {@link #addPremisesRow} */
     public void addRow(ResultRow row, String program, VerificationParameters parameters, boolean hasCurrentDeviceRows) {
-        boolean isMeasured = row.countMeasuredIntervals(parameters) > 0 || row.countExpectedIntervals(parameters) == 0 || row.shedWh() != 0;
+        boolean isMeasured = row.countMeasuredIntervals(parameters) > 0
+                || row.countExpectedIntervals(parameters) == 0
+                || row.shedWh() != 0;
         if (parameters.resolveSource() == MeterSource.DEVICES) {
             addDeviceRow(row, program, isMeasured, ShedScale.computeScale(row, parameters)::scaleShed);
         } else {
@@ -96,8 +98,8 @@ public record RowAttributor(Consumer<MeasuredRow.Builder> output) {
         if (missed == null || !participant.treated()) {
             return;
         }
-        MeasuredRow.Builder part =
-                MeasuredRow.newBuilder().setHomeId(HomeMeasurements.resolveHomeId(participant.homeId(), participant.deviceId()));
+        MeasuredRow.Builder part = MeasuredRow.newBuilder()
+                .setHomeId(HomeMeasurements.resolveHomeId(participant.homeId(), participant.deviceId()));
         if (parameters.resolveSource() == MeterSource.PREMISES) {
             missed.unsettledIntervals().stream()
                     .flatMapToInt(range -> IntStream.range(range.start(), range.end()))
@@ -128,7 +130,6 @@ public record RowAttributor(Consumer<MeasuredRow.Builder> output) {
                 row.setHomeId(HomeMeasurements.resolveHomeId(other.homeId(), participant.deviceId()))
                         .setIsTreated(other.treated()));
     }
-
 
     private void addProgramRow(String program, MeasuredRow.Builder row) {
         output.accept(row.setProgram(program).setIsMeasured(row.getIsMeasured() && row.getIsTreated()));

@@ -1,7 +1,6 @@
 package io.gridshed.settlement.payments;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.gridshed.centerstate.PaymentLedger;
 import io.gridshed.proto.payments.LedgerLine;
 import io.gridshed.proto.payments.LineList;

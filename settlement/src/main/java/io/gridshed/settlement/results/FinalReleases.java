@@ -1,9 +1,9 @@
 package io.gridshed.settlement.results;
 
-import java.util.stream.IntStream;
+import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
 import java.util.regex.Pattern;
-import io.gridshed.settlement.verification.ResultRow;
+import java.util.stream.IntStream;
 
 /**
  * The log releases an event's devices at the end of its restore window or cancel ramp, and their rows list that command from then on.
@@ -18,7 +18,8 @@ public final class FinalReleases {
     /** Returns whether {@code rows} equal {@code previousRows}, except that their commands may continue with such releases. */
     public static boolean isUnchanged(List<ResultRow> previousRows, List<ResultRow> rows) {
         return previousRows.size() == rows.size()
-                && IntStream.range(0, rows.size()).allMatch(index -> isUnchanged(previousRows.get(index), rows.get(index)));
+                && IntStream.range(0, rows.size())
+                        .allMatch(index -> isUnchanged(previousRows.get(index), rows.get(index)));
     }
 
     private static boolean isUnchanged(ResultRow previous, ResultRow row) {
@@ -28,6 +29,8 @@ public final class FinalReleases {
         fields.set(COMMANDS_INDEX, previousCommands);
         return fields.equals(RowCodec.formatFields(previous))
                 && commands.startsWith(previousCommands)
-                && RELEASES.matcher(commands).region(previousCommands.length(), commands.length()).matches();
+                && RELEASES.matcher(commands)
+                        .region(previousCommands.length(), commands.length())
+                        .matches();
     }
 }

@@ -1,8 +1,7 @@
 package io.gridshed.settlement.results;
 
-import io.gridshed.proto.results.ResultSummaryMessage;
-
 import com.google.common.collect.Iterables;
+import io.gridshed.proto.results.ResultSummaryMessage;
 import io.gridshed.settlement.results.RegionalManifest.StratumSummary;
 import io.gridshed.settlement.verification.ArmSums;
 import io.gridshed.settlement.verification.ControlSums;
@@ -60,8 +59,12 @@ public final class ResultSummary {
     }
 
     public ResultSummaryMessage toProto() {
-        return ResultSummaryMessage.newBuilder().setUnits(units.toProto()).setRows(rows.toProto()).setTreated(treated.toProto())
-                .setLastDeviceIndex(lastDeviceIndex).build();
+        return ResultSummaryMessage.newBuilder()
+                .setUnits(units.toProto())
+                .setRows(rows.toProto())
+                .setTreated(treated.toProto())
+                .setLastDeviceIndex(lastDeviceIndex)
+                .build();
     }
 
     public static ResultSummary fromProto(ResultSummaryMessage message, VerificationParameters parameters) {

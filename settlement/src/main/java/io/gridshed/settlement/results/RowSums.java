@@ -1,15 +1,13 @@
 package io.gridshed.settlement.results;
 
-import io.gridshed.proto.results.RowSumsMessage;
-
-import java.util.stream.Stream;
-
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.gridshed.proto.results.RowSumsMessage;
 import io.gridshed.settlement.verification.RampShed;
 import io.gridshed.settlement.verification.ResultFlag;
 import io.gridshed.settlement.verification.ResultRow;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The figures of a version that follow from its rows alone. All but the control count are of treated devices. */
 public final class RowSums {
@@ -77,19 +75,39 @@ public final class RowSums {
         return missingIntervalCount;
     }
 
-RowSumsMessage toProto() { return RowSumsMessage.newBuilder().addAllFlagCounts(Stream.of(ResultFlag.values()).map(flags::count).toList()).setRampInShedWh(ramps.rampInShedWh()).setRampOutShedWh(ramps.rampOutShedWh()).setControlCount(controlCount).setControlMissingIntervalCount(controlMissingIntervalCount).setEstimatedShedWh(estimatedShedWh).setHandoverSeconds(handoverSeconds).setTreatedCount(treatedCount).setShedWh(shedWh).setReboundWh(reboundWh).setGrossDischargeWh(grossDischargeWh).setMissingIntervalCount(missingIntervalCount).build(); }
+    RowSumsMessage toProto() {
+        return RowSumsMessage.newBuilder()
+                .addAllFlagCounts(
+                        Stream.of(ResultFlag.values()).map(flags::count).toList())
+                .setRampInShedWh(ramps.rampInShedWh())
+                .setRampOutShedWh(ramps.rampOutShedWh())
+                .setControlCount(controlCount)
+                .setControlMissingIntervalCount(controlMissingIntervalCount)
+                .setEstimatedShedWh(estimatedShedWh)
+                .setHandoverSeconds(handoverSeconds)
+                .setTreatedCount(treatedCount)
+                .setShedWh(shedWh)
+                .setReboundWh(reboundWh)
+                .setGrossDischargeWh(grossDischargeWh)
+                .setMissingIntervalCount(missingIntervalCount)
+                .build();
+    }
 
-static RowSums fromProto(RowSumsMessage message) { var decoded = new RowSums();
-for (ResultFlag flag : ResultFlag.values()) { decoded.flags.add(flag, message.getFlagCounts(flag.ordinal())); }
-decoded.ramps = new RampShed(message.getRampInShedWh(), message.getRampOutShedWh());
-decoded.controlCount = message.getControlCount();
-decoded.controlMissingIntervalCount = message.getControlMissingIntervalCount();
-decoded.estimatedShedWh = message.getEstimatedShedWh();
-decoded.handoverSeconds = message.getHandoverSeconds();
-decoded.treatedCount = message.getTreatedCount();
-decoded.shedWh = message.getShedWh();
-decoded.reboundWh = message.getReboundWh();
-decoded.grossDischargeWh = message.getGrossDischargeWh();
-decoded.missingIntervalCount = message.getMissingIntervalCount();
- return decoded; }
+    static RowSums fromProto(RowSumsMessage message) {
+        var decoded = new RowSums();
+        for (ResultFlag flag : ResultFlag.values()) {
+            decoded.flags.add(flag, message.getFlagCounts(flag.ordinal()));
+        }
+        decoded.ramps = new RampShed(message.getRampInShedWh(), message.getRampOutShedWh());
+        decoded.controlCount = message.getControlCount();
+        decoded.controlMissingIntervalCount = message.getControlMissingIntervalCount();
+        decoded.estimatedShedWh = message.getEstimatedShedWh();
+        decoded.handoverSeconds = message.getHandoverSeconds();
+        decoded.treatedCount = message.getTreatedCount();
+        decoded.shedWh = message.getShedWh();
+        decoded.reboundWh = message.getReboundWh();
+        decoded.grossDischargeWh = message.getGrossDischargeWh();
+        decoded.missingIntervalCount = message.getMissingIntervalCount();
+        return decoded;
+    }
 }

@@ -1,6 +1,5 @@
 package io.gridshed.settlement.verification;
 
-
 /**
  * What some controls of one randomization unit contribute to the error of the shed.
  *

@@ -2,7 +2,6 @@ package io.gridshed.settlement.verification;
 
 import io.gridshed.proto.results.ErrorMomentsMessage;
 
-
 /** Sums of powers of the errors of control units, which are independent. Not thread-safe. */
 public final class ErrorMoments {
     private long unitCount;
@@ -43,12 +42,21 @@ public final class ErrorMoments {
         return controlVariance + treatedVariance;
     }
 
-ErrorMomentsMessage toProto() { return ErrorMomentsMessage.newBuilder().setUnitCount(unitCount).setControlVariance(controlVariance).setControlThirdMoment(controlThirdMoment).setTreatedVariance(treatedVariance).build(); }
+    ErrorMomentsMessage toProto() {
+        return ErrorMomentsMessage.newBuilder()
+                .setUnitCount(unitCount)
+                .setControlVariance(controlVariance)
+                .setControlThirdMoment(controlThirdMoment)
+                .setTreatedVariance(treatedVariance)
+                .build();
+    }
 
-static ErrorMoments fromProto(ErrorMomentsMessage message) { var decoded = new ErrorMoments();
-decoded.unitCount = message.getUnitCount();
-decoded.controlVariance = message.getControlVariance();
-decoded.controlThirdMoment = message.getControlThirdMoment();
-decoded.treatedVariance = message.getTreatedVariance();
- return decoded; }
+    static ErrorMoments fromProto(ErrorMomentsMessage message) {
+        var decoded = new ErrorMoments();
+        decoded.unitCount = message.getUnitCount();
+        decoded.controlVariance = message.getControlVariance();
+        decoded.controlThirdMoment = message.getControlThirdMoment();
+        decoded.treatedVariance = message.getTreatedVariance();
+        return decoded;
+    }
 }

@@ -1,6 +1,5 @@
 package io.gridshed.settlement.verification;
 
-
 /**
  * Baseline minus metered energy while an event's devices were commanded outside its window. It is not part of the
  * window's shed.

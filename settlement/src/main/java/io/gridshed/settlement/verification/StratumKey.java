@@ -2,7 +2,6 @@ package io.gridshed.settlement.verification;
 
 import io.gridshed.proto.results.StratumKeyMessage;
 
-
 /** A stratum of the event, split by whether its devices have enough history for a profile. */
 public record StratumKey(int stratum, boolean hasProfile) implements Comparable<StratumKey> {
     @Override
@@ -12,7 +11,14 @@ public record StratumKey(int stratum, boolean hasProfile) implements Comparable<
                 : Boolean.compare(hasProfile, other.hasProfile);
     }
 
-StratumKeyMessage toProto() { return StratumKeyMessage.newBuilder().setStratum(stratum).setHasProfile(hasProfile).build(); }
+    StratumKeyMessage toProto() {
+        return StratumKeyMessage.newBuilder()
+                .setStratum(stratum)
+                .setHasProfile(hasProfile)
+                .build();
+    }
 
-static StratumKey fromProto(StratumKeyMessage message) { return new StratumKey(message.getStratum(), message.getHasProfile()); }
+    static StratumKey fromProto(StratumKeyMessage message) {
+        return new StratumKey(message.getStratum(), message.getHasProfile());
+    }
 }

@@ -1,7 +1,6 @@
 package io.gridshed.settlement.verification;
 
 import io.gridshed.proto.results.StratumStatisticsMessage;
-
 import io.gridshed.registry.statistics.Variances;
 
 /** The sums behind the standard error of one stratum's shed. Not thread-safe. */
@@ -107,18 +106,33 @@ public final class StratumStatistics {
         return sampleVariance * ((double) treatedCount * treatedCount / controlCount + treatedCount);
     }
 
-StratumStatisticsMessage toProto() { return StratumStatisticsMessage.newBuilder().setUnitParts(unitParts.toProto()).setWholeUnits(wholeUnits.toProto()).setTreatedCount(treatedCount).setShedWh(shedWh).setRoundingErrorWh(roundingErrorWh).setControlCount(controlCount).setComparedCount(comparedCount).setComparedShedWh(comparedShedWh).setUnweightedResidualSum(unweightedResidualSum).setUnweightedSquaredResidualSum(unweightedSquaredResidualSum).build(); }
+    StratumStatisticsMessage toProto() {
+        return StratumStatisticsMessage.newBuilder()
+                .setUnitParts(unitParts.toProto())
+                .setWholeUnits(wholeUnits.toProto())
+                .setTreatedCount(treatedCount)
+                .setShedWh(shedWh)
+                .setRoundingErrorWh(roundingErrorWh)
+                .setControlCount(controlCount)
+                .setComparedCount(comparedCount)
+                .setComparedShedWh(comparedShedWh)
+                .setUnweightedResidualSum(unweightedResidualSum)
+                .setUnweightedSquaredResidualSum(unweightedSquaredResidualSum)
+                .build();
+    }
 
-static StratumStatistics fromProto(StratumStatisticsMessage message) { var decoded = new StratumStatistics();
-decoded.unitParts.addMoments(ErrorMoments.fromProto(message.getUnitParts()));
-decoded.wholeUnits.addMoments(ErrorMoments.fromProto(message.getWholeUnits()));
-decoded.treatedCount = message.getTreatedCount();
-decoded.shedWh = message.getShedWh();
-decoded.roundingErrorWh = message.getRoundingErrorWh();
-decoded.controlCount = message.getControlCount();
-decoded.comparedCount = message.getComparedCount();
-decoded.comparedShedWh = message.getComparedShedWh();
-decoded.unweightedResidualSum = message.getUnweightedResidualSum();
-decoded.unweightedSquaredResidualSum = message.getUnweightedSquaredResidualSum();
- return decoded; }
+    static StratumStatistics fromProto(StratumStatisticsMessage message) {
+        var decoded = new StratumStatistics();
+        decoded.unitParts.addMoments(ErrorMoments.fromProto(message.getUnitParts()));
+        decoded.wholeUnits.addMoments(ErrorMoments.fromProto(message.getWholeUnits()));
+        decoded.treatedCount = message.getTreatedCount();
+        decoded.shedWh = message.getShedWh();
+        decoded.roundingErrorWh = message.getRoundingErrorWh();
+        decoded.controlCount = message.getControlCount();
+        decoded.comparedCount = message.getComparedCount();
+        decoded.comparedShedWh = message.getComparedShedWh();
+        decoded.unweightedResidualSum = message.getUnweightedResidualSum();
+        decoded.unweightedSquaredResidualSum = message.getUnweightedSquaredResidualSum();
+        return decoded;
+    }
 }

@@ -1,12 +1,10 @@
 package io.gridshed.settlement.verification;
 
-import io.gridshed.proto.results.TreatedSumsMessage;
+import static io.gridshed.settlement.verification.PageReadings.MISSING;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
-
-import static io.gridshed.settlement.verification.PageReadings.MISSING;
-
+import io.gridshed.proto.results.TreatedSumsMessage;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -218,22 +216,41 @@ public final class TreatedSums {
         return noMarginShedWh;
     }
 
-public TreatedSumsMessage toProto() { return TreatedSumsMessage.newBuilder().addAllBaselineWh(Doubles.asList(baselineWh)).addAllLoadWh(Doubles.asList(loadWh)).addAllDeviceCounts(Longs.asList(deviceCounts)).setExpectedIntervalCount(expectedIntervalCount).setMeasuredIntervalCount(measuredIntervalCount).setSquaredShedSum(squaredShedSum).setNoMarginDeviceCount(noMarginDeviceCount).setNoMarginShedWh(noMarginShedWh).setSharedRowShedWh(sharedRowShedWh).setOverrunShedWh(overrunShedWh).setExtensionBaselineWh(extensionBaselineWh).setExtensionShedWh(extensionShedWh).setSquaredControlResidualSum(squaredControlResidualSum).setControlIntervalCount(controlIntervalCount).build(); }
+    public TreatedSumsMessage toProto() {
+        return TreatedSumsMessage.newBuilder()
+                .addAllBaselineWh(Doubles.asList(baselineWh))
+                .addAllLoadWh(Doubles.asList(loadWh))
+                .addAllDeviceCounts(Longs.asList(deviceCounts))
+                .setExpectedIntervalCount(expectedIntervalCount)
+                .setMeasuredIntervalCount(measuredIntervalCount)
+                .setSquaredShedSum(squaredShedSum)
+                .setNoMarginDeviceCount(noMarginDeviceCount)
+                .setNoMarginShedWh(noMarginShedWh)
+                .setSharedRowShedWh(sharedRowShedWh)
+                .setOverrunShedWh(overrunShedWh)
+                .setExtensionBaselineWh(extensionBaselineWh)
+                .setExtensionShedWh(extensionShedWh)
+                .setSquaredControlResidualSum(squaredControlResidualSum)
+                .setControlIntervalCount(controlIntervalCount)
+                .build();
+    }
 
-public static TreatedSums fromProto(TreatedSumsMessage message, VerificationParameters parameters) { var decoded = new TreatedSums(parameters);
-Arrays.setAll(decoded.baselineWh, message::getBaselineWh);
-Arrays.setAll(decoded.loadWh, message::getLoadWh);
-Arrays.setAll(decoded.deviceCounts, message::getDeviceCounts);
-decoded.expectedIntervalCount = message.getExpectedIntervalCount();
-decoded.measuredIntervalCount = message.getMeasuredIntervalCount();
-decoded.squaredShedSum = message.getSquaredShedSum();
-decoded.noMarginDeviceCount = message.getNoMarginDeviceCount();
-decoded.noMarginShedWh = message.getNoMarginShedWh();
-decoded.sharedRowShedWh = message.getSharedRowShedWh();
-decoded.overrunShedWh = message.getOverrunShedWh();
-decoded.extensionBaselineWh = message.getExtensionBaselineWh();
-decoded.extensionShedWh = message.getExtensionShedWh();
-decoded.squaredControlResidualSum = message.getSquaredControlResidualSum();
-decoded.controlIntervalCount = message.getControlIntervalCount();
- return decoded; }
+    public static TreatedSums fromProto(TreatedSumsMessage message, VerificationParameters parameters) {
+        var decoded = new TreatedSums(parameters);
+        Arrays.setAll(decoded.baselineWh, message::getBaselineWh);
+        Arrays.setAll(decoded.loadWh, message::getLoadWh);
+        Arrays.setAll(decoded.deviceCounts, message::getDeviceCounts);
+        decoded.expectedIntervalCount = message.getExpectedIntervalCount();
+        decoded.measuredIntervalCount = message.getMeasuredIntervalCount();
+        decoded.squaredShedSum = message.getSquaredShedSum();
+        decoded.noMarginDeviceCount = message.getNoMarginDeviceCount();
+        decoded.noMarginShedWh = message.getNoMarginShedWh();
+        decoded.sharedRowShedWh = message.getSharedRowShedWh();
+        decoded.overrunShedWh = message.getOverrunShedWh();
+        decoded.extensionBaselineWh = message.getExtensionBaselineWh();
+        decoded.extensionShedWh = message.getExtensionShedWh();
+        decoded.squaredControlResidualSum = message.getSquaredControlResidualSum();
+        decoded.controlIntervalCount = message.getControlIntervalCount();
+        return decoded;
+    }
 }

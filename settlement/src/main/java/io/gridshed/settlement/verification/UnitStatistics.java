@@ -1,7 +1,6 @@
 package io.gridshed.settlement.verification;
 
 import io.gridshed.proto.results.UnitStatisticsMessage;
-
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -101,29 +100,49 @@ public final class UnitStatistics {
         return mixedUnitsByFirstStratum.computeIfAbsent(firstKey, _ -> new ErrorMoments());
     }
 
-public UnitStatisticsMessage toProto() {
-    UnitStatisticsMessage.Builder message = UnitStatisticsMessage.newBuilder().setSquaredNoMarginShedSum(squaredNoMarginShedSum);
-    strata.forEach((key, stratum) -> message.addStrataBuilder().setKey(key.toProto()).setStatistics(stratum.toProto()));
-    mixedUnitsByFirstStratum.forEach((key, moments) -> message.addMixedUnitsBuilder().setFirstStratum(key.toProto()).setMoments(moments.toProto()));
-    openUnits.forEach((span, unit) -> {
-        var open = message.addOpenUnitsBuilder().setFirstDeviceIndex(span.first()).setLastDeviceIndex(span.last()).setNoMarginWh(unit.noMarginWh);
-        unit.errors.forEach((key, error) -> open.addErrorsBuilder().setKey(key.toProto()).setControlErrorWh(error.controlErrorWh())
-                .setTreatedErrorWh(error.treatedErrorWh()).setLeverage(error.leverage()).setDeviceCount(error.deviceCount()));
-    });
-    return message.build();
-}
-
-public static UnitStatistics fromProto(UnitStatisticsMessage message) {
-    var decoded = new UnitStatistics();
-    decoded.squaredNoMarginShedSum = message.getSquaredNoMarginShedSum();
-    message.getStrataList().forEach(stratum -> decoded.strata.put(StratumKey.fromProto(stratum.getKey()), StratumStatistics.fromProto(stratum.getStatistics())));
-    message.getMixedUnitsList().forEach(units -> decoded.mixedUnitsByFirstStratum.put(StratumKey.fromProto(units.getFirstStratum()), ErrorMoments.fromProto(units.getMoments())));
-    for (UnitStatisticsMessage.OpenUnit open : message.getOpenUnitsList()) {
-        OpenUnit unit = decoded.getOpenUnit(new UnitSpan(open.getFirstDeviceIndex(), open.getLastDeviceIndex()));
-        unit.noMarginWh = open.getNoMarginWh();
-        open.getErrorsList().forEach(error -> unit.errors.put(StratumKey.fromProto(error.getKey()),
-                new ControlError(error.getControlErrorWh(), error.getTreatedErrorWh(), error.getLeverage(), error.getDeviceCount())));
+    public UnitStatisticsMessage toProto() {
+        UnitStatisticsMessage.Builder message =
+                UnitStatisticsMessage.newBuilder().setSquaredNoMarginShedSum(squaredNoMarginShedSum);
+        strata.forEach((key, stratum) ->
+                message.addStrataBuilder().setKey(key.toProto()).setStatistics(stratum.toProto()));
+        mixedUnitsByFirstStratum.forEach((key, moments) ->
+                message.addMixedUnitsBuilder().setFirstStratum(key.toProto()).setMoments(moments.toProto()));
+        openUnits.forEach((span, unit) -> {
+            var open = message.addOpenUnitsBuilder()
+                    .setFirstDeviceIndex(span.first())
+                    .setLastDeviceIndex(span.last())
+                    .setNoMarginWh(unit.noMarginWh);
+            unit.errors.forEach((key, error) -> open.addErrorsBuilder()
+                    .setKey(key.toProto())
+                    .setControlErrorWh(error.controlErrorWh())
+                    .setTreatedErrorWh(error.treatedErrorWh())
+                    .setLeverage(error.leverage())
+                    .setDeviceCount(error.deviceCount()));
+        });
+        return message.build();
     }
-    return decoded;
-}
+
+    public static UnitStatistics fromProto(UnitStatisticsMessage message) {
+        var decoded = new UnitStatistics();
+        decoded.squaredNoMarginShedSum = message.getSquaredNoMarginShedSum();
+        message.getStrataList()
+                .forEach(stratum -> decoded.strata.put(
+                        StratumKey.fromProto(stratum.getKey()), StratumStatistics.fromProto(stratum.getStatistics())));
+        message.getMixedUnitsList()
+                .forEach(units -> decoded.mixedUnitsByFirstStratum.put(
+                        StratumKey.fromProto(units.getFirstStratum()), ErrorMoments.fromProto(units.getMoments())));
+        for (UnitStatisticsMessage.OpenUnit open : message.getOpenUnitsList()) {
+            OpenUnit unit = decoded.getOpenUnit(new UnitSpan(open.getFirstDeviceIndex(), open.getLastDeviceIndex()));
+            unit.noMarginWh = open.getNoMarginWh();
+            open.getErrorsList()
+                    .forEach(error -> unit.errors.put(
+                            StratumKey.fromProto(error.getKey()),
+                            new ControlError(
+                                    error.getControlErrorWh(),
+                                    error.getTreatedErrorWh(),
+                                    error.getLeverage(),
+                                    error.getDeviceCount())));
+        }
+        return decoded;
+    }
 }

@@ -38,8 +38,10 @@ class HomeMeasurementsTest {
                 PROGRAM);
         for (ResultRow row :
                 List.of(createRow("north-1", firstMetering, 1000), createRow("south-1", secondMetering, 1200))) {
-            measurements.createAttributor().addDeviceRow(
-                    createRow(row.participant().deviceId(), "metered", 350), PROGRAM, /* isMeasured= */ true);
+            measurements
+                    .createAttributor()
+                    .addDeviceRow(
+                            createRow(row.participant().deviceId(), "metered", 350), PROGRAM, /* isMeasured= */ true);
             measurements.createAttributor().addPremisesRow(row, PROGRAM, /* isMeasured= */ true);
         }
 
@@ -71,9 +73,15 @@ class HomeMeasurementsTest {
                 PROGRAM);
         List<OtherHome> otherHomes =
                 List.of(new OtherHome(HOME_ID, "battery", /* treated= */ false, new IntervalRange(0, 0), 0));
-        measurements.createAttributor().addDeviceRow(createRow("w1", "metered", 350, otherHomes), "water", /* isMeasured= */ true);
-        measurements.createAttributor().addPremisesRow(
-                createRow("w1", "premises", 2000, /* otherHomes= */ null), premisesRowProgram, /* isMeasured= */ true);
+        measurements
+                .createAttributor()
+                .addDeviceRow(createRow("w1", "metered", 350, otherHomes), "water", /* isMeasured= */ true);
+        measurements
+                .createAttributor()
+                .addPremisesRow(
+                        createRow("w1", "premises", 2000, /* otherHomes= */ null),
+                        premisesRowProgram,
+                        /* isMeasured= */ true);
 
         assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))
                 .extracting(LedgerLine::getProgram, LedgerLine::getMeasuredWh)
@@ -102,13 +110,19 @@ class HomeMeasurementsTest {
                                 .build())
                         .toList(),
                 PROGRAM);
-        measurements.createAttributor().addDeviceRow(createRow("b1", "metered", batteryDeviceWh), "battery", /* isMeasured= */ true);
+        measurements
+                .createAttributor()
+                .addDeviceRow(createRow("b1", "metered", batteryDeviceWh), "battery", /* isMeasured= */ true);
         if (waterDeviceWh != null) {
-            measurements.createAttributor().addDeviceRow(createRow("w1", "metered", waterDeviceWh), "water", /* isMeasured= */ true);
+            measurements
+                    .createAttributor()
+                    .addDeviceRow(createRow("w1", "metered", waterDeviceWh), "water", /* isMeasured= */ true);
         }
         var water = new OtherHome(HOME_ID, "water", /* treated= */ true, new IntervalRange(0, 0), 0);
-        measurements.createAttributor().addPremisesRow(
-                createRow("b1", "premises", premisesWh, List.of(water)), "battery", /* isMeasured= */ true);
+        measurements
+                .createAttributor()
+                .addPremisesRow(
+                        createRow("b1", "premises", premisesWh, List.of(water)), "battery", /* isMeasured= */ true);
 
         assertThat(new EventEntitlements(measurements).listLines(PaymentLedger.computeBucket(HOME_ID)))
                 .extracting(LedgerLine::getProgram, LedgerLine::getMeasuredWh)

@@ -1,25 +1,33 @@
 package io.gridshed.settlement.results;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.gridshed.proto.results.ControlSumsList;
 import io.gridshed.proto.results.ResultSummaryMessage;
-
 import io.gridshed.settlement.verification.BaselineMethod;
 import io.gridshed.settlement.verification.ControlSumsCodec;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import java.time.Instant;
-import java.util.List;
-import com.google.protobuf.Message;
 import io.gridshed.settlement.verification.ResultFlag;
-import org.junit.jupiter.api.Test;
 import io.gridshed.settlement.verification.VerificationParameters;
+import java.time.Instant;
 import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Fills every number of the messages, so that a field that a class gains or its conversion omits fails the test. */
 class PageSumsCodecTest {
     private static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
     private static final VerificationParameters PARAMETERS = new VerificationParameters(
-            BaselineMethod.CONTROL_GROUP, START, START.plusSeconds(3600), 3600, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
+            BaselineMethod.CONTROL_GROUP,
+            START,
+            START.plusSeconds(3600),
+            3600,
+            ZoneOffset.UTC,
+            List.of(),
+            List.of(),
+            45,
+            1);
 
     private int nextValue = 1;
 
@@ -30,7 +38,8 @@ class PageSumsCodecTest {
         ResultSummary summary = ResultSummary.fromProto(message, PARAMETERS);
 
         assertThat(summary.toProto()).isEqualTo(message);
-        assertThat(summary).usingRecursiveAssertion()
+        assertThat(summary)
+                .usingRecursiveAssertion()
                 .ignoringFields("parameters", "treated.positions", "treated.rowWeights", "rows.flags")
                 .allFieldsSatisfy(value -> !(value instanceof Number number) || number.doubleValue() != 0);
     }
@@ -39,7 +48,8 @@ class PageSumsCodecTest {
     void convertsEveryFieldOfControlSums() {
         var message = (ControlSumsList) fillMessage(ControlSumsList.newBuilder());
 
-        assertThat(ControlSumsCodec.encodeSums(ControlSumsCodec.decodeSums(message))).isEqualTo(message);
+        assertThat(ControlSumsCodec.encodeSums(ControlSumsCodec.decodeSums(message)))
+                .isEqualTo(message);
     }
 
     private Message fillMessage(Message.Builder builder) {
@@ -50,7 +60,9 @@ class PageSumsCodecTest {
             }
             int count = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                     ? 1
-                    : field.getName().equals("flag_counts") ? ResultFlag.values().length : PARAMETERS.computeComparedRange().countIntervals();
+                    : field.getName().equals("flag_counts")
+                            ? ResultFlag.values().length
+                            : PARAMETERS.computeComparedRange().countIntervals();
             for (int index = 0; index < count; index++) {
                 builder.addRepeatedField(field, createValue(builder, field));
             }

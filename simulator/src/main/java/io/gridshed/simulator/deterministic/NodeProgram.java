@@ -1,7 +1,5 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.server.node.BackgroundWorkers;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -17,6 +15,7 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.server.http.Problems;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
+import io.gridshed.server.node.BackgroundWorkers;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
