@@ -544,6 +544,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The manual lacked a step of a restore on new hosts, and of going back to an earlier release](restore-steps-missing-from-manual.md)
 - [The manual's `openssl` check rejected manifests after a rotation of the results key](openssl-check-after-key-rotation.md)
 - [The measured shed was stale before a begin](stale-shed-before-a-begin.md)
+- [The members of a vendor's group were inferred, and an exempt home could be curtailed with it](inferred-group-members.md)
 - [The old center answers with status 500 during an upgrade](old-center-answers-500.md)
 - [The only copy of old readings is lost](old-readings-lose-their-only-copy.md)
 - [The performance factor lost a long row's shed in a pause](market-factor-loses-shed-in-pause.md)

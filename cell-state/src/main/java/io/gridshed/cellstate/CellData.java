@@ -70,7 +70,9 @@ final class CellData {
     }
 
     /** Derives what a state of version 6 lacks. It runs during events, so it must be quick, and may use only that state. */
-    private void convertVersion6() {}
+    private void convertVersion6() {
+        devices.suspendAmbiguousGroups();
+    }
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
     RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {

@@ -27,7 +27,7 @@ import org.roaringbitmap.RoaringBitmap;
 public interface CellState {
     DeviceRegistry getRegistry();
 
-    /** Returns a new bitmap of those {@code devices} whose group may reach a restricted device that has {@code has_ambiguous_group}. */
+    /** Returns a new bitmap of those {@code devices} whose group is suspended or, in version 6, may reach a restricted device of another connector. */
     RoaringBitmap findAmbiguityExclusions(String eventId, RoaringBitmap devices);
 
     ShadowTable getShadows();

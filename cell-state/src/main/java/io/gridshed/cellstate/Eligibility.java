@@ -94,10 +94,13 @@ final class Eligibility {
 
     /**
      * Returns a new bitmap of those {@code devices} that have the group name of a restricted device with an ambiguous group. One that the
-     * region does not own counts as restricted, since the region is not told of all its restrictions.
+     * region does not own counts as restricted, since the region is not told of all its restrictions. From version 7 on, returns the members of suspended groups instead.
      */
     static RoaringBitmap findAmbiguityExclusions(CellData data, String eventId, RoaringBitmap devices) {
         VendorGroups groups = data.registry.getVendorGroups();
+        if (data.version.isAtLeastVersion7()) {
+            return groups.filterSuspendedDevices(devices);
+        }
         RoaringBitmap ambiguous = groups.filterAmbiguousDevices(groups.findDevicesWithSameGroupName(devices));
         return RoaringBitmap.and(
                 devices, groups.findDevicesWithSameGroupName(findRestrictedDevices(data, eventId, ambiguous)));

@@ -49,7 +49,8 @@ final class EnrollmentApplier {
                     if (!stored.getProgram().equals(record.getProgram())) {
                         joinedProgram.add(deviceIndex);
                     }
-                    if (!getCommandFields(stored).equals(getCommandFields(record))) {
+                    boolean isSuspended = data.version.isAtLeastVersion7() && record.getHasAmbiguousGroup();
+                    if (isSuspended || !getCommandFields(stored).equals(getCommandFields(record))) {
                         reassigned.add(deviceIndex);
                     }
                 }

@@ -58,6 +58,9 @@ final class RecordWriter {
             data.devices.setValue(DeviceField.GROUP_CHANGE_SECONDS, deviceIndex, toSeconds(context.timeMillis()));
         }
         data.devices.setRecord(deviceIndex, record);
+        if (data.version.isAtLeastVersion7()) {
+            data.devices.setValue(DeviceField.HAS_AMBIGUOUS_GROUP, deviceIndex, record.getHasAmbiguousGroup() ? 1 : 0);
+        }
     }
 
     /** A cell that started empty records its gap only at the end of the rebuild. */

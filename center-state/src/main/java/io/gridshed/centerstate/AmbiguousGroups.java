@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * A device with {@code has_ambiguous_group} may be in any connector's group of its group's name. That flag protects it only in the regions
+ * The rules of version 6, which {@link VendorGroupTable} replaces. A device with {@code has_ambiguous_group} may be in any connector's group of its group's name. That flag protects it only in the regions
  * that know the device, and until the name changes. Beyond that, those groups become its former groups.
  *
  * @param filterExempt returns the exempt ones of its argument's devices. A former group outlasts its cause, so an opt-out adds none

@@ -89,6 +89,7 @@ public final class CenterState {
             outbox,
             version,
             new AmbiguousGroups(directory, devices -> getRestrictions().filterExemptDevices(devices)));
+    private final VendorGroupTable vendorGroups = new VendorGroupTable(directory, outbox, formerRegions);
     private final DeviceTransfers transfers;
     private final DeviceResender resender;
     private final Enrollment enrollment;
@@ -121,7 +122,7 @@ public final class CenterState {
         transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
         resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
         provisionalOwnership = new ProvisionalOwnership(directory, resender);
-        enrollment = new Enrollment(directory, homeHistory, outbox, coverage, transfers, formerRegions);
+        enrollment = new Enrollment(directory, homeHistory, outbox, coverage, transfers, formerRegions, vendorGroups);
     }
 
     /** See {@link StateVersion#getClusterVersion}. Any thread may call this. */
@@ -168,6 +169,10 @@ public final class CenterState {
 
     public DeviceDirectory getDirectory() {
         return directory;
+    }
+
+    public VendorGroupTable getVendorGroups() {
+        return vendorGroups;
     }
 
     public PolicyTable getPolicies() {
@@ -294,7 +299,9 @@ public final class CenterState {
     }
 
     /** Derives what a state of version 6 lacks. It runs during events, so it must be quick, and may use only that state. */
-    private void convertVersion6() {}
+    private void convertVersion6() {
+        vendorGroups.convertVersion6();
+    }
 
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
     public Stream<SnapshotRecord> captureSnapshot() {
@@ -324,6 +331,7 @@ public final class CenterState {
                 wrapAll(
                         FeederLimitStore.splitLimits(policies.getFeederLimits()),
                         SnapshotRecord.Builder::setFeederLimits),
+                wrapAll(vendorGroups.listRecords(), SnapshotRecord.Builder::setVendorGroup),
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
                 wrapAll(approvals.listRequests(), SnapshotRecord.Builder::setHeldRequest),
                 wrapAll(events.listUnsealedEvents(), SnapshotRecord.Builder::setEvent),
@@ -351,6 +359,7 @@ public final class CenterState {
             case RESTRICTION -> coverage.putRecord(record.getRestriction());
             case PROGRAM -> policies.putProgram(record.getProgram());
             case FEEDER_LIMITS -> policies.putFeederLimits(record.getFeederLimits());
+            case VENDOR_GROUP -> vendorGroups.putRecord(record.getVendorGroup());
             case TOPOLOGY -> policies.putTopology(record.getTopology());
             case MAPPING -> policies.putMapping(record.getMapping());
             case HELD_REQUEST -> approvals.putRequest(record.getHeldRequest());
@@ -379,7 +388,7 @@ public final class CenterState {
     }
 
     DeviceRecovery createDeviceRecovery() {
-        return new DeviceRecovery(directory, coverage, transfers, formerRegions);
+        return new DeviceRecovery(directory, coverage, transfers, formerRegions, vendorGroups);
     }
 
     /** Returns whether this state has ever been restored from a backup. */
@@ -479,6 +488,7 @@ public final class CenterState {
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());
             case PUT_FEEDER_LIMITS -> policies.importFeederLimits(requestId, request.getPutFeederLimits());
+            case IMPORT_VENDOR_GROUPS -> vendorGroups.importLists(requestId, request.getImportVendorGroups());
             case PUT_TOPOLOGY -> policies.changeTopology(requestId, request.getPutTopology());
             case PUT_MAPPING -> policies.putMapping(request.getPutMapping());
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());

@@ -69,6 +69,7 @@ public final class DeviceDirectory {
     private final List<AtomicInteger> deviceCounts = new CopyOnWriteArrayList<>();
 
     private final IntConsumer beforeListingChange;
+    private final StateVersion version;
 
     /**
      * @param region the region that owns the device or, if it is being released or was removed, that owned it last
@@ -87,6 +88,7 @@ public final class DeviceDirectory {
     /** @param beforeListingChange gets the index of each device whose {@link #getListing} is about to change */
     DeviceDirectory(StateVersion version, IntConsumer beforeListingChange) {
         this.beforeListingChange = beforeListingChange;
+        this.version = version;
         table = new DeviceTable(new MemoryRecordStore(), version::isVersion5);
         records = new DeviceTableView(() -> table);
     }
@@ -411,6 +413,9 @@ public final class DeviceDirectory {
             table.setValue(DeviceField.HAS_FORMER_CONNECTOR, index, 1);
         }
         table.setRecord(index, device);
+        if (version.isAtLeastVersion7()) {
+            table.setValue(DeviceField.HAS_AMBIGUOUS_GROUP, index, device.getHasAmbiguousGroup() ? 1 : 0);
+        }
     }
 
     void incrementKeyGeneration(int index, int minGeneration) {

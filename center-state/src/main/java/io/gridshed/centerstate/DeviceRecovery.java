@@ -23,7 +23,11 @@ import org.roaringbitmap.RoaringBitmap;
  * cell skips the enrollment of a device that it has released.
  */
 record DeviceRecovery(
-        DeviceDirectory directory, RestrictionCoverage coverage, DeviceTransfers transfers, FormerCells formerRegions) {
+        DeviceDirectory directory,
+        RestrictionCoverage coverage,
+        DeviceTransfers transfers,
+        FormerCells formerRegions,
+        VendorGroupTable vendorGroups) {
     /** Each cell's list is a prefix of the lost center's, so the longest is the newest. */
     private static final Comparator<CellDevice> OLDEST_FIRST = Comparator.comparingInt(
                     (CellDevice device) -> device.getPeriods().list().getPeriodsCount())
@@ -58,7 +62,9 @@ record DeviceRecovery(
             }
             devices.forEach(device -> recoverOwnership(device, nowMillis));
         });
-        formerRegions.shareVendorGroups("", RoaringBitmap.bitmapOfRange(firstIndex, directory.getDeviceCount()));
+        RoaringBitmap recovered = RoaringBitmap.bitmapOfRange(firstIndex, directory.getDeviceCount());
+        vendorGroups.updateSuspensions("", recovered, List.of(), recovered);
+        formerRegions.shareVendorGroups("", recovered);
     }
 
     /** Returns the newest copy of each device that the directory lacks, by region. */

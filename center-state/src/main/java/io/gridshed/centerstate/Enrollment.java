@@ -39,6 +39,7 @@ final class Enrollment {
     private final RestrictionCoverage coverage;
     private final DeviceTransfers transfers;
     private final FormerCells formerRegions;
+    private final VendorGroupTable vendorGroups;
 
     Enrollment(
             DeviceDirectory directory,
@@ -46,7 +47,9 @@ final class Enrollment {
             Outbox outbox,
             RestrictionCoverage coverage,
             DeviceTransfers transfers,
-            FormerCells formerRegions) {
+            FormerCells formerRegions,
+            VendorGroupTable vendorGroups) {
+        this.vendorGroups = vendorGroups;
         this.directory = directory;
         this.homeHistory = homeHistory;
         this.outbox = outbox;
@@ -105,6 +108,10 @@ final class Enrollment {
             }
         }
         preserveEarlierRecords(earlierRecords);
+        RoaringBitmap unsent = RoaringBitmap.or(enrolledByCell.values().iterator());
+        RoaringBitmap imported = unsent.clone();
+        earlierRecords.keySet().forEach(imported::add);
+        vendorGroups.updateSuspensions(batch.getRequestId(), imported, earlierRecords.values(), unsent);
         enrolledByCell.forEach((cell, devices) -> {
             formerRegions.shareVendorGroups(batch.getRequestId(), devices);
             outbox.addEnrollment(cell, batch.getRequestId(), devices);

@@ -87,7 +87,8 @@ final class FormerCells {
         }
         Map<String, RoaringBitmap> foreignByRegion = new TreeMap<>();
         VendorGroups groups = directory.getVendorGroups();
-        RoaringBitmap changed = ambiguousGroups.addGroupsOfOtherRegions(devices);
+        RoaringBitmap changed =
+                version.isAtLeastVersion7() ? new RoaringBitmap() : ambiguousGroups.addGroupsOfOtherRegions(devices);
         for (VendorGroup group :
                 groups.groupRecipients(RoaringBitmap.or(devices, changed)).keySet()) {
             RoaringBitmap members = groups.findRecipients(group);
@@ -111,6 +112,9 @@ final class FormerCells {
 
     /** Tells the other regions whose groups may reach one of {@code devices}, which a restriction has just covered. */
     void shareAmbiguousDevices(RoaringBitmap devices) {
+        if (version.isAtLeastVersion7()) {
+            return;
+        }
         RoaringBitmap changed = ambiguousGroups.addGroupsOfOtherRegions(
                 directory.getVendorGroups().filterAmbiguousDevices(devices));
         shareVendorGroups("", changed);
@@ -128,6 +132,16 @@ final class FormerCells {
      */
     DeviceRecord deriveFormerGroups(
             DeviceRecord earlier, DeviceRecord imported, Map<String, List<VendorGroup>> groupsByName) {
+        if (version.isAtLeastVersion7()) {
+            // Only the table of groups changes a suspension.
+            return imported.toBuilder()
+                    .setHasAmbiguousGroup(earlier.getHasAmbiguousGroup()
+                            && earlier.getConnector().equals(imported.getConnector())
+                            && earlier.getVendorGroup().equals(imported.getVendorGroup()))
+                    .clearFormerGroups()
+                    .addAllFormerGroups(FormerGroups.deriveGroups(earlier, imported.getConnector()))
+                    .build();
+        }
         return version.isVersion5()
                 ? imported
                 : imported.toBuilder()

@@ -4,6 +4,7 @@ import io.gridshed.center.devices.CenterRegistryReader;
 import io.gridshed.center.devices.DeviceImporter;
 import io.gridshed.center.devices.DeviceService;
 import io.gridshed.center.devices.EquipmentCheck;
+import io.gridshed.center.devices.VendorGroupService;
 import io.gridshed.center.events.EventService;
 import io.gridshed.center.events.FeederService;
 import io.gridshed.center.events.ForecastService;
@@ -36,6 +37,7 @@ public record CenterServices(
         ProgramService programs,
         ForecastService forecasts,
         FeederService feeders,
+        VendorGroupService vendorGroups,
         MappingService mappings,
         TokenService tokens,
         AuditService audit,
@@ -54,6 +56,7 @@ public record CenterServices(
                 new ProgramService(settings, replica),
                 new ForecastService(context::config, settings, replica, links),
                 new FeederService(settings, replica),
+                new VendorGroupService(context, settings, replica),
                 new MappingService(replica),
                 new TokenService(
                         settings, replica, new TokenAuthority(context.secrets().readTokenSecrets())),

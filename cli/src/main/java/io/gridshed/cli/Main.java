@@ -17,6 +17,7 @@ import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.HomeCommand;
 import io.gridshed.cli.device.MappingCommand;
 import io.gridshed.cli.device.ProgramCommand;
+import io.gridshed.cli.device.VendorGroupCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.event.FeederCommand;
 import io.gridshed.cli.feed.WebhookCommand;
@@ -94,6 +95,7 @@ public final class Main {
             SettlementCommand.class,
             WebhookCommand.class,
             FeederCommand.class,
+            VendorGroupCommand.class,
             MappingCommand.class,
             RegionCommand.class,
             TelemetryCommand.class,

@@ -2,19 +2,28 @@ package io.gridshed.centerstate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.cellstate.CellStateMachine;
+import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.LocalAction;
 import io.gridshed.proto.cell.ReleaseDevices;
 import io.gridshed.proto.cell.Restriction;
 import io.gridshed.proto.cell.RestrictionKind;
+import io.gridshed.proto.cell.VendorGroup;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.proto.center.DeviceBatch;
 import io.gridshed.proto.center.OperatorRequest;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.device.ExpiryEnforcer;
 import io.gridshed.registry.device.VendorGroups;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,13 +31,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A region that has a member of a vendor's group knows all of its members, wherever they are. */
 class DividedGroupTest {
     private static final int DEVICE_COUNT = 8;
 
-    private final CenterFixture center = new CenterFixture();
+    private CenterFixture center = new CenterFixture();
 
     @Test
     void tellsTheDestinationOfTheOtherMembersBeforeItGetsOne() {
@@ -66,6 +75,7 @@ class DividedGroupTest {
 
     @Test
     void keepsTheProtectionOfAnExemptDeviceThatSharedAGroupsNameInVersion5() {
+        center = new CenterFixture(6);
         center.formatVersion = 5;
         importDevice("d0", "north", "acme", "g");
         importDevice("d1", "north", "bolt", "g");
@@ -74,7 +84,7 @@ class DividedGroupTest {
                 .setAddRestriction(
                         Restriction.newBuilder().setRestrictionId("r1").addDeviceIds("d1")));
 
-        center.formatVersion = CenterState.FORMAT.currentVersion();
+        center.formatVersion = 6;
         importDevice("d3", "north", "acme", "");
         center.deliverAllItems();
 
@@ -99,11 +109,12 @@ class DividedGroupTest {
     @ParameterizedTest
     @CsvSource({"'', true", "'', false", "south, true", "south, false"})
     void excludesAGroupOfTheSameNameAfterAnExemptDeviceHasLeftTheRegion(String destination, boolean isExemptBefore) {
+        center = new CenterFixture(6);
         center.formatVersion = 5;
         importDevice("d0", "north", "acme", "g");
         importDevice("d1", "north", "bolt", "g");
         center.deliverAllItems();
-        center.formatVersion = CenterState.FORMAT.currentVersion();
+        center.formatVersion = 6;
         importDevice("d2", "north", "acme", "");
         center.deliverAllItems();
         assertThat(isCommandable("d0")).isTrue();
@@ -213,9 +224,9 @@ class DividedGroupTest {
     }
 
     @Test
-    @ExpectedToFail("Other regions learn of an ambiguous device only once the center has its restriction")
     void excludesAGroupOfTheSameNameInAnotherRegionAtALocalExemption() {
         convertAmbiguousGroups("south");
+        finalizeUpgrade();
 
         center.applyLocalAction("north", LocalAction.newBuilder().setAddRestriction(createExemption()));
 
@@ -223,10 +234,10 @@ class DividedGroupTest {
     }
 
     @Test
-    @ExpectedToFail("A change of an unrestricted device's group within its connector clears has_ambiguous_group")
     void excludesAGroupOfTheFormerNameIfADeviceIsRegroupedBeforeItsExemption() {
         convertAmbiguousGroups("north");
         importDevice("d1", "north", "bolt", "h");
+        finalizeUpgrade();
 
         addExemption();
         center.deliverAllItems();
@@ -235,13 +246,89 @@ class DividedGroupTest {
     }
 
     @Test
-    @ExpectedToFail("An exemption of version 5 gives its device former groups, which only an import ends")
-    void freesAGroupOfTheSameNameWhenAnExemptionOfVersion5IsRemoved() {
-        convertWithRestriction(RestrictionKind.RESTRICTION_KIND_EXEMPTION);
+    void suspendsAnAmbiguousGroupThatWasEmptiedAndFilledAgain() {
+        convertAmbiguousGroups("south");
+        finalizeUpgrade();
 
+        importDevice("d0", "south", "acme", "");
+        importDevice("d3", "south", "acme", "g");
+        center.deliverAllItems();
+
+        assertThat(isEligible("d0")).isTrue();
+        assertThat(isCommandable("d3")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "south"})
+    void resumesOnlyTheGroupWhoseListEqualsItsMembers(String acmeRegion) {
+        convertAmbiguousGroups(acmeRegion);
+        addExemption();
+        finalizeUpgrade();
         removeRestriction();
+        importList("acme", "g", List.of("d0", "d1"));
+        center.deliverAllItems();
+        assertThat(isCommandable("d0")).isFalse();
 
+        importList("acme", "g", List.of("d0"));
+        center.deliverAllItems();
         assertThat(isCommandable("d0")).isTrue();
+        assertThat(isCommandable("d1")).isFalse();
+
+        importList("bolt", "g", List.of("d1"));
+        center.deliverAllItems();
+        assertThat(isCommandable("d1")).isTrue();
+    }
+
+    @Test
+    void suspendsAGroupWhileItsListHasAnUnenrolledDevice() {
+        importDevice("d0", "north", "acme", "g");
+        importList("acme", "g", List.of("d0", "d1"));
+        center.deliverAllItems();
+        assertThat(isEligible("d0")).isFalse();
+
+        importDevice("d1", "north", "acme", "g");
+        center.deliverAllItems();
+        assertThat(isEligible("d0")).isTrue();
+
+        importDevice("d1", "north", "acme", "");
+        center.deliverAllItems();
+        assertThat(isEligible("d0")).isFalse();
+    }
+
+    /** The model keeps each group's last list. */
+    @ParameterizedTest
+    @MethodSource("streamSeeds")
+    void suspendsInEveryCellExactlyTheGroupsThatDifferFromTheirLists(long seed) {
+        var random = new Random(seed);
+        Map<VendorGroup, Set<String>> listsByGroup = new HashMap<>();
+        for (int step = 0; step < 80; step++) {
+            String deviceId = "d" + random.nextInt(DEVICE_COUNT);
+            String region = CenterFixture.REGIONS.get(random.nextInt(CenterFixture.REGIONS.size()));
+            VendorGroup group = VendorGroups.createGroup(
+                    random.nextInt(4) == 0 ? "bolt" : "acme", random.nextBoolean() ? "g" : "h");
+            center.nowMillis += 60_000;
+            switch (random.nextInt(16)) {
+                case 0, 1 -> releaseDevice(deviceId, random.nextInt(4) == 0 ? "" : region);
+                case 2 -> center.rebuildCell(region);
+                case 3 -> {
+                    center.archiveCenter();
+                    center.restoreCenter();
+                }
+                case 4, 5 -> center.deliverNextItem(region);
+                case 6, 7 -> checkSuspensions(listsByGroup);
+                case 8, 9, 10 -> {
+                    Set<String> listedIds = findMemberIds(group);
+                    if (random.nextInt(3) == 0) {
+                        listedIds.add(deviceId);
+                    }
+                    listsByGroup.put(group, listedIds);
+                    importList(group.getConnector(), group.getName(), listedIds);
+                }
+                default ->
+                    importDevice(deviceId, region, group.getConnector(), random.nextInt(4) == 0 ? "" : group.getName());
+            }
+        }
+        checkSuspensions(listsByGroup);
     }
 
     @ParameterizedTest
@@ -276,6 +363,7 @@ class DividedGroupTest {
     }
 
     private void convertWithRestriction(RestrictionKind kind) {
+        center = new CenterFixture(6);
         center.formatVersion = 5;
         importDevice("d0", "north", "acme", "g");
         importDevice("d1", "north", "bolt", "g");
@@ -285,18 +373,19 @@ class DividedGroupTest {
                         .setKind(kind)
                         .addDeviceIds("d1")));
         center.deliverAllItems();
-        center.formatVersion = CenterState.FORMAT.currentVersion();
+        center.formatVersion = 6;
         importDevice("d2", "north", "acme", "");
         center.deliverAllItems();
     }
 
     /** Device d1 of bolt may be in acme's group of d0. */
     private void convertAmbiguousGroups(String acmeRegion) {
+        center = new CenterFixture(6);
         center.formatVersion = 5;
         importDevice("d0", acmeRegion, "acme", "g");
         importDevice("d1", "north", "bolt", "g");
         center.deliverAllItems();
-        center.formatVersion = CenterState.FORMAT.currentVersion();
+        center.formatVersion = 6;
         importDevice("d2", "north", "acme", "");
         center.deliverAllItems();
         center.archiveCenter();
@@ -318,11 +407,7 @@ class DividedGroupTest {
     /** Returns whether a device that is the only member of its group is eligible, and the group has no other recipient. */
     private boolean isCommandable(String deviceId) {
         String region = center.findOwners(deviceId).getFirst();
-        return listKnownMembers(region, deviceId).size() == 1
-                && center.getCell(region)
-                        .findEligibleDevices(
-                                EventSpec.newBuilder().setEventId("E1").build(), center.nowMillis + 3_600_000)
-                        .contains(center.getCellIndex(region, deviceId));
+        return listKnownMembers(region, deviceId).size() == 1 && isEligible(deviceId);
     }
 
     private void checkMembers() {
@@ -376,5 +461,62 @@ class DividedGroupTest {
         center.submitRequest(OperatorRequest.newBuilder()
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+    }
+
+    private void finalizeUpgrade() {
+        center.deliverAllItems();
+        center.formatVersion = 7;
+        for (String region : CenterFixture.REGIONS) {
+            CellStateMachine cell = center.getCell(region);
+            assertThat(cell.isAtLeastVersion7()).isFalse();
+            center.applyAtCell(region, CellStateMachine.createEntry(0));
+        }
+        center.state.applyEntry(CenterEntry.newBuilder().setFormatVersion(7).build());
+        center.deliverAllItems();
+    }
+
+    private void importList(String connector, String name, Collection<String> deviceIds) {
+        OperatorRequest.Builder request = OperatorRequest.newBuilder();
+        request.getImportVendorGroupsBuilder()
+                .addGroupsBuilder()
+                .setGroup(VendorGroups.createGroup(connector, name))
+                .addAllDeviceIds(deviceIds);
+        center.submitRequest(request);
+    }
+
+    private Set<String> findMemberIds(VendorGroup group) {
+        DeviceDirectory directory = center.state.getDirectory();
+        return IntStream.range(0, directory.getDeviceCount())
+                .mapToObj(directory::getRecord)
+                .filter(device -> device.getConnector().equals(group.getConnector())
+                        && device.getVendorGroup().equals(group.getName()))
+                .map(DeviceRecord::getDeviceId)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private void checkSuspensions(Map<VendorGroup, Set<String>> listsByGroup) {
+        checkMembers();
+        DeviceDirectory directory = center.state.getDirectory();
+        for (int index = 0; index < directory.getDeviceCount(); index++) {
+            String deviceId = directory.getDeviceId(index);
+            VendorGroup group = directory.getVendorGroups().getGroup(index);
+            if (!directory.isRemoved(index)) {
+                String region = directory.getRegion(index);
+                assertThat(center.getCell(region)
+                                .findAmbiguityExclusions(
+                                        "E1", RoaringBitmap.bitmapOf(center.getCellIndex(region, deviceId)))
+                                .isEmpty())
+                        .as("device_id=%s is not suspended", deviceId)
+                        .isEqualTo(!listsByGroup.containsKey(group)
+                                || listsByGroup.get(group).equals(findMemberIds(group)));
+            }
+        }
+    }
+
+    private boolean isEligible(String deviceId) {
+        String region = center.findOwners(deviceId).getFirst();
+        return center.getCell(region)
+                .findEligibleDevices(EventSpec.newBuilder().setEventId("E1").build(), center.nowMillis + 3_600_000)
+                .contains(center.getCellIndex(region, deviceId));
     }
 }

@@ -62,10 +62,7 @@ public final class DeviceStatusReader {
                 .setExpiresAtMillis(desired.expiresAtMillis())
                 .setIsConfirmed(isConfirmed(deviceIndex, observation, desired, nowMillis))
                 .setLastHeardMillis(observation.getHeardMillis())
-                .setExclusion(
-                        registry.getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE
-                                ? ""
-                                : observation.getExclusion())
+                .setExclusion(findExclusion(deviceIndex, observation))
                 .setIsDisqualified(state.getCandidateTable()
                         .presence()
                         .disqualifiedDevices()
@@ -292,5 +289,16 @@ public final class DeviceStatusReader {
             case Action.ChargingLimit limit ->
                 limit.limitWatts() == 0 ? "pause charging" : "limit charging to " + limit.limitWatts() / 1e3 + " kW";
         };
+    }
+
+    private String findExclusion(int deviceIndex, DeviceObservation observation) {
+        DeviceRegistry registry = state.getRegistry();
+        if (state.isAtLeastVersion7()
+                && !registry.getVendorGroups()
+                        .filterSuspendedDevices(RoaringBitmap.bitmapOf(deviceIndex))
+                        .isEmpty()) {
+            return "its group is suspended until its members equal the vendor's list; see 'vendor-group list'";
+        }
+        return registry.getExpiryEnforcer(deviceIndex) == ExpiryEnforcer.DEVICE ? "" : observation.getExclusion();
     }
 }

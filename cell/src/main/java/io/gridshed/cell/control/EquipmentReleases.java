@@ -135,7 +135,9 @@ public record EquipmentReleases(
                     RoaringBitmap.and(ambiguous, groups.findDevicesWithSameGroupName(recipients)),
                     deviceIndex -> registry.getVendorGroup(deviceIndex).equals(group.getName())
                             && !registry.getConnector(deviceIndex).equals(group.getConnector()));
-            if (!dependent.isEmpty() && mayBeCurtailed(group, eventId)) {
+            boolean isConfirmed = state.isAtLeastVersion7()
+                    && groups.filterSuspendedDevices(groups.findMembers(group)).isEmpty();
+            if (!dependent.isEmpty() && !isConfirmed && mayBeCurtailed(group, eventId)) {
                 unreleased.or(dependent);
             }
         });

@@ -40,6 +40,7 @@ class EquipmentReleasesTest {
 
     private final CellStateMachine state = new CellStateMachine();
     private final DeviceObservations observations = new DeviceObservations();
+    private int formatVersion = 7;
 
     @ParameterizedTest
     @CsvSource({"false, 0, 0", "true, 14, 1", "true, 20, 0"})
@@ -169,8 +170,10 @@ class EquipmentReleasesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void countsADeviceWithAnAmbiguousGroupWhileAnotherConnectorsGroupOfItsNameIsCurtailed(boolean hasAmbiguousGroup) {
+    @CsvSource({"true, 6, true", "false, 6, false", "true, 7, false"})
+    void countsADeviceWithAnAmbiguousGroupWhileAnotherConnectorsGroupOfItsNameIsCurtailed(
+            boolean hasAmbiguousGroup, int version, boolean expected) {
+        formatVersion = version;
         curtailCharger("g");
         confirmCommand();
         var enrollment = EnrollDevices.newBuilder();
@@ -183,11 +186,11 @@ class EquipmentReleasesTest {
                 .setRatedWatts(7000)
                 .setExpiryEnforcer(ExpiryEnforcer.VENDOR.ordinal());
         applyChange(RegistryChange.newBuilder().setEnrollDevices(enrollment));
-        assertThat(isUnreleased("other", 1)).isEqualTo(hasAmbiguousGroup);
+        assertThat(isUnreleased("other", 1)).isEqualTo(expected);
         applyChange(RegistryChange.newBuilder()
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds("other").setDestinationRegion("south")));
-        assertThat(isUnreleased("other", 1)).isEqualTo(hasAmbiguousGroup);
+        assertThat(isUnreleased("other", 1)).isEqualTo(expected);
 
         addExemption(Restriction.newBuilder().addDeviceIds("charger"));
         confirmCommand();
@@ -340,11 +343,13 @@ class EquipmentReleasesTest {
         state.applyEntry(
                 state.getAppliedIndex() + 1,
                 CellStateMachine.createEntry(timeMillis)
+                        .setFormatVersion(formatVersion)
                         .setEventSpec(ControlMessages.createSpec("peak", timeMillis))
                         .build());
         state.applyEntry(
                 state.getAppliedIndex() + 1,
                 CellStateMachine.createEntry(timeMillis)
+                        .setFormatVersion(formatVersion)
                         .setRound(ControlMessages.createFirstRound("peak", deviceIndexes))
                         .build());
     }
@@ -357,6 +362,7 @@ class EquipmentReleasesTest {
         state.applyEntry(
                 1,
                 CellStateMachine.createEntry(START_MILLIS)
+                        .setFormatVersion(6)
                         .setInitializeCellId("cell")
                         .build());
         applyChange(RegistryChange.newBuilder()
@@ -415,6 +421,7 @@ class EquipmentReleasesTest {
         state.applyEntry(
                 logIndex,
                 CellStateMachine.createEntry(START_MILLIS)
+                        .setFormatVersion(formatVersion)
                         .setRegistryChange(
                                 change.setCenterSequence(state.getHeader().getLastCenterSequence() + 1))
                         .build());

@@ -11,6 +11,7 @@ import io.gridshed.client.operator.FeederLimit;
 import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.SavedMapping;
+import io.gridshed.client.operator.VendorGroupStatus;
 import io.gridshed.files.csv.ColumnMapping;
 import io.gridshed.server.http.Route;
 import java.util.List;
@@ -20,6 +21,7 @@ final class ImportRoutes {
     private static final long MAX_DEVICE_FILE_BYTES = 16L << 30;
     private static final long MAX_EXEMPTION_FILE_BYTES = 128 << 20;
     private static final long MAX_FEEDER_FILE_BYTES = 32 << 20;
+    private static final long MAX_VENDOR_GROUP_FILE_BYTES = 32 << 20;
 
     private ImportRoutes() {}
 
@@ -55,6 +57,23 @@ final class ImportRoutes {
                 Route.defineRoute("GET", "/v1/feeders", Permission.READ_EVENTS, "List the rebound limits of feeders")
                         .respondWithPage(
                                 FeederLimit.class, request -> services.feeders().listLimits(request.getPageRequest())),
+                FileUpload.defineRoute(
+                                VendorGroupStatus.PATH,
+                                Permission.ADMINISTER,
+                                "Import the vendors' lists of fixed groups from a CSV file",
+                                MAX_VENDOR_GROUP_FILE_BYTES)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request ->
+                                        services.vendorGroups().importLists(FileUpload.fromRequest(request, mappings))),
+                Route.defineRoute(
+                                "GET",
+                                VendorGroupStatus.PATH,
+                                Permission.READ_DEVICES,
+                                "List the fixed groups that have or need their vendor's list")
+                        .respondWithPage(
+                                VendorGroupStatus.class,
+                                request -> services.vendorGroups().listGroups(request.getPageRequest())),
                 Route.defineRoute("PUT", "/v1/mappings/{name}", Permission.ADMINISTER, "Save a column mapping")
                         .acceptJson(ColumnMapping.class)
                         .respondWithJson(

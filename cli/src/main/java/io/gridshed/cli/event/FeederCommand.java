@@ -1,11 +1,9 @@
 package io.gridshed.cli.event;
 
-import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
 import io.gridshed.cli.operator.UploadCommand;
 import io.gridshed.client.operator.FeederLimit;
-import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -26,16 +24,7 @@ public final class FeederCommand {
     static final class ImportLimits extends UploadCommand {
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            OperationResponse response = client.sendRequest(createRequest(PATH), OperationResponse.class);
-            printResult(
-                    response,
-                    out -> TextTable.ofFields()
-                            .addField("Outcome", response.outcome())
-                            .addField("Detail", response.detail())
-                            .addField("In effect in", response.effectiveRegions())
-                            .addField("PENDING in", response.pendingRegions())
-                            .printTable(out));
-            return ChangeCommand.getExitStatus(response.outcome());
+            return sendOperation(client, PATH);
         }
     }
 

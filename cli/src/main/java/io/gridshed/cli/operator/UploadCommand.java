@@ -2,6 +2,9 @@ package io.gridshed.cli.operator;
 
 import io.gridshed.cli.common.FileOptions;
 import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.OperatorClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -39,5 +42,19 @@ public abstract class UploadCommand extends OperatorCommand {
     protected final void printProgress(String line) {
         getErr().println(line);
         getErr().flush();
+    }
+
+    /** Uploads the file to a route that answers with one {@link OperationResponse}, prints that, and returns the exit status. */
+    protected final int sendOperation(OperatorClient client, String path) throws IOException {
+        OperationResponse response = client.sendRequest(createRequest(path), OperationResponse.class);
+        printResult(
+                response,
+                out -> TextTable.ofFields()
+                        .addField("Outcome", response.outcome())
+                        .addField("Detail", response.detail())
+                        .addField("In effect in", response.effectiveRegions())
+                        .addField("PENDING in", response.pendingRegions())
+                        .printTable(out));
+        return ChangeCommand.getExitStatus(response.outcome());
     }
 }

@@ -129,6 +129,22 @@ class ConnectorEndToEndTest {
     }
 
     @Test
+    void suspendsAGroupWhileItsMembersDifferFromTheVendorsList() throws IOException {
+        String header = "device_id,region,device_type,rated_kw,connector,vendor_group\n";
+        Path file = workDirectory.resolve("group.csv");
+        cluster.runForJson("device import", Files.writeString(file, header + "member-1,north,battery,5,other,g\n"));
+        Files.writeString(file, header + "member-1,north,battery,5,other,g\nmember-2,north,battery,5,other,g\n");
+
+        assertThat(cluster.runCli("vendor-group import", file).out()).contains("acknowledged", "[other/g]");
+        assertThat(cluster.runCli("vendor-group list").out()).containsPattern("other +g +suspended +member-2");
+        assertThat(cluster.runCli("device show member-1").out()).contains("its group is suspended");
+
+        cluster.runForJson("device import", file);
+        assertThat(cluster.runCli("vendor-group list").out()).contains("confirmed");
+        assertThat(cluster.runCli("device show member-1").out()).doesNotContain("its group is suspended");
+    }
+
+    @Test
     void refusesInvalidConnectors() throws IOException {
         assertThat(cluster.runCli("device import", writeDeviceFile("typo,north,battery,5,acne"))
                         .err())

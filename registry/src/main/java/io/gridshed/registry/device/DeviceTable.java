@@ -368,6 +368,14 @@ public final class DeviceTable {
         return ambiguous;
     }
 
+    /** Extends {@link DeviceField#HAS_AMBIGUOUS_GROUP} to every group of the same name, since from version 7 on it suspends only its own. */
+    public void suspendAmbiguousGroups() {
+        var groups = new VendorGroups(this);
+        groups.findDevicesWithSameGroupName(
+                        groups.filterSuspendedDevices(RoaringBitmap.bitmapOfRange(0, publishedCount)))
+                .forEach((int deviceIndex) -> setValue(DeviceField.HAS_AMBIGUOUS_GROUP, deviceIndex, 1));
+    }
+
     /** Returns whether {@code record} takes the device from a connector whose equipment keeps a curtailment by itself. */
     public boolean leavesEquipmentConnector(int deviceIndex, DeviceRecord record) {
         return getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex) != ExpiryEnforcer.DEVICE.ordinal()

@@ -56,6 +56,11 @@ public final class VendorGroups {
         return table.filterByFlag(DeviceField.HAS_AMBIGUOUS_GROUP, devices, /* isSet= */ true);
     }
 
+    /** Returns those of {@code devices} whose group is suspended. Before version 7, the flag has the meaning of {@link #filterAmbiguousDevices}. */
+    public RoaringBitmap filterSuspendedDevices(RoaringBitmap devices) {
+        return filterAmbiguousDevices(table.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices));
+    }
+
     /** Returns the devices, of any connector, that have the group name of one of {@code devices}. */
     public RoaringBitmap findDevicesWithSameGroupName(RoaringBitmap devices) {
         var values = new RoaringBitmap();
