@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet.link;
 
+import java.util.Arrays;
+
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.gateway.socket.BatchSocket;
 import io.gridshed.gateway.socket.PeerAddress;
@@ -24,7 +26,13 @@ import java.util.Map;
  * <p>Several sockets multiply the kernel's buffer limit, and spread the load over a server's receiving threads.
  */
 public final class SharedSockets implements Closeable {
-    private final List<BatchSocket> sockets = new ArrayList<>();
+    private static final int SENDER_HASH_COUNT = 1 << 13;
+
+/** By the hash of a sender: the datagrams that it has queued since the last flush. */
+private final byte[] queuedCounts = new byte[SENDER_HASH_COUNT];
+
+private final List<ServerPort> portsByIndex = new ArrayList<>();
+private final List<BatchSocket> sockets = new ArrayList<>();
     private final List<SendQueue> sendQueues = new ArrayList<>();
     private final Map<AddressKey, ServerPort> portsByAddress = new HashMap<>();
     private final Map<NodeAddress, ServerPort> devicePorts = new HashMap<>();
@@ -56,9 +64,10 @@ public final class SharedSockets implements Closeable {
         boolean isLoopback = (ipv4Count == 0 || ipv4Count == addresses.size())
                 && addresses.stream().allMatch(InetAddress::isLoopbackAddress);
         var localAddress = isLoopback ? new InetSocketAddress(addresses.getFirst(), 0) : new InetSocketAddress(0);
-        for (int index = 0; index < socketCount; index++) {
+        var segments = new byte[BatchSocket.MAX_SEGMENTED_LENGTH];
+for (int index = 0; index < socketCount; index++) {
             sockets.add(SocketProvider.getDefault().bindSocket(localAddress));
-            sendQueues.add(new SendQueue(sockets.getLast()));
+            sendQueues.add(new SendQueue(sockets.getLast(), number -> portsByIndex.get(number - 1), segments));
         }
     }
 
@@ -75,7 +84,10 @@ public final class SharedSockets implements Closeable {
                 var address = PeerAddress.fromSocketAddress(new InetSocketAddress(host, kind.selectUdpPort(node)));
                 port = portsByAddress.computeIfAbsent(
                         new AddressKey(address),
-                        _ -> new ServerPort(portsByAddress.size() + 1, address, host.isLoopbackAddress()));
+                        _ -> {
+portsByIndex.add(new ServerPort(portsByIndex.size() + 1, address, host.isLoopbackAddress()));
+return portsByIndex.getLast();
+});
                 ports.put(node, port);
             } catch (UnknownHostException e) {
                 throw new UncheckedIOException("Cannot resolve node=" + node, e);
@@ -84,14 +96,21 @@ public final class SharedSockets implements Closeable {
         return port;
     }
 
-    /** Queues a datagram until {@link #flushDatagrams}. One that the kernel then refuses is lost. */
-    public void sendDatagram(int socketIndex, ServerPort destination, byte[] datagram) {
-        sendQueues.get(socketIndex).addDatagram(destination, datagram);
-    }
+    /**
+ * Queues a datagram until {@link #flushDatagrams}. One that the kernel then refuses is lost. Those of one {@code sender} from
+ * one socket keep their order.
+ */
+public void sendDatagram(int sender, int socketIndex, int portNumber, byte[] array, int offset, int length) {
+int hash = sender & (SENDER_HASH_COUNT - 1);
+if (queuedCounts[hash] == SendQueue.MAX_ROUND) {
+flushDatagrams();
+}
+sendQueues.get(socketIndex).addDatagram(queuedCounts[hash]++, portNumber, array, offset, length);
+}
 
-    /** Sends the queued datagrams, in any order. */
-    public void flushDatagrams() {
-        sendQueues.forEach(SendQueue::flushDatagrams);
+public void flushDatagrams() {
+sendQueues.forEach(SendQueue::flushDatagrams);
+Arrays.fill(queuedCounts, (byte) 0);
     }
 
     /** Receives at most {@link BatchSocket#BATCH_SIZE} datagrams from each socket, and returns whether more may be waiting. */

@@ -1,5 +1,10 @@
 package io.gridshed.simulator.fleet.runtime;
 
+import io.gridshed.simulator.fleet.link.DatagramWheel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.session.FromNode;
@@ -24,47 +29,57 @@ final class AccessNetwork {
     /** Paces a release, so that it does not delay the group's other work by its whole length. */
     private static final int RELEASE_INTERVAL_MICROS = 10;
 
-    /** Above every {@link ServerPort#number()}. */
-    private static final int PROBE_SOCKET_FLAG = 1 << 13;
+    /** A route has the server port's number in its low bits, then these flags, and then the socket's index. */
+    private static final int TO_DEVICE_FLAG = 1 << ServerPort.NUMBER_BITS;
+
+    private static final int SYNC_FLAG = TO_DEVICE_FLAG << 1;
+    private static final int SOCKET_SHIFT = ServerPort.NUMBER_BITS + 2;
+
+    /** In the number of a router's endpoint. A device's probe socket has mappings of its own. */
+    private static final int PROBE_SOCKET_FLAG = 1 << ServerPort.NUMBER_BITS;
+
+    private static final byte[] NO_BYTES = {};
 
     private final EventLoop loop;
     private final SharedSockets sockets;
     private final RouterMappings mappings;
+    private final SimulatedDevice[] devices;
+
+    /** An entry toward a server has the command that it confirms, if any, and one toward a device its decoded message. */
+    private final DatagramWheel wheel;
+
     private final Map<String, MessageHold> holds = new LinkedHashMap<>();
-    private long flushCount;
+
+    // These spare most datagrams toward a server any access to their device.
+    private final BitSet linkDownSlots = new BitSet();
+    private final BitSet returnedSlots = new BitSet();
+
     private long datagramCount;
     private long datagramBytes;
 
-    AccessNetwork(EventLoop loop, SharedSockets sockets, RouterMappings mappings) {
+    AccessNetwork(EventLoop loop, SharedSockets sockets, RouterMappings mappings, SimulatedDevice[] devices) {
         this.loop = loop;
         this.sockets = sockets;
         this.mappings = mappings;
+        this.devices = devices;
+        wheel = new DatagramWheel(loop.getNextTick());
     }
 
     /** @param confirmed the command to log as confirmed if the datagram leaves the link */
-    void sendDatagram(
-            SimulatedDevice device,
-            NodeAddress node,
-            MessageKind kind,
-            ByteWriter datagram,
-            @Nullable LoggedCommand confirmed) {
+    void sendDatagram(int slot, HomeLink link, NodeAddress node, MessageKind kind, ByteWriter datagram, @Nullable LoggedCommand confirmed) {
         countDatagram(datagram.getLength());
-        long sentMicros = device.link.enqueueUplink(loop.getNowMicros(), datagram.getLength());
-        int copyCount = sentMicros == HomeLink.DROPPED ? 0 : device.link.drawUplinkCopyCount();
+        long sentMicros = link.enqueueUplink(loop.getNowMicros(), datagram.getLength());
+        int copyCount = sentMicros == HomeLink.DROPPED ? 0 : link.drawUplinkCopyCount();
         if (copyCount == 0) {
             return; // Every loss is taken to precede the router, so it refreshes no mapping.
         }
-        ServerPort port = sockets.resolvePort(node, kind);
+        int portNumber = sockets.resolvePort(node, kind).number();
         long nowMillis = loop.getNowMillis();
         int socketIndex = mappings.refreshMapping(
-                device.slot,
-                getEndpointNumber(port, kind == MessageKind.PROBE),
-                device.link.findEarliestMappingMillis(nowMillis),
-                nowMillis);
-        byte[] bytes = datagram.toByteArray();
+                slot, getEndpointNumber(portNumber, kind == MessageKind.PROBE), link.findEarliestMappingMillis(nowMillis), nowMillis);
+        int route = socketIndex << SOCKET_SHIFT | (kind == MessageKind.SYNC ? SYNC_FLAG : 0) | portNumber;
         for (int copy = 0; copy < copyCount; copy++) {
-            startTransit(
-                    new ToServer(device, port, socketIndex, bytes, kind, confirmed), Direction.TO_SERVER, sentMicros);
+            startTransit(slot, link, route, confirmed, datagram.getArray(), datagram.getLength(), sentMicros);
         }
     }
 
@@ -72,19 +87,54 @@ final class AccessNetwork {
         countDatagram(length);
         FromNode message = device.inspectDatagram(array, length);
         if (message != null && device.isLinkUp()) {
+            int route = socketIndex << SOCKET_SHIFT | TO_DEVICE_FLAG | source.number();
             for (int copy = device.link.drawDownlinkCopyCount(); copy > 0; copy--) {
-                startTransit(
-                        new ToDevice(device, source, socketIndex, message), Direction.TO_DEVICE, loop.getNowMicros());
+                startTransit(device.slot, device.link, route, message, NO_BYTES, 0, loop.getNowMicros());
             }
         }
     }
 
     /** Runs {@code delivery} at {@code dueMicros}, subject to holds and to the link being up. */
     void scheduleDelivery(SimulatedDevice device, Direction direction, long dueMicros, Runnable delivery) {
-        var transit = new StreamMessage(device, delivery);
-        if (!offerToHolds(transit, direction)) {
-            loop.scheduleTask(dueMicros, transit);
+        if (!offerToHolds(device.slot, direction, delivery)) {
+            loop.scheduleTask(dueMicros, new Transit(device.slot, delivery));
         }
+    }
+
+    /** Collects the datagrams that leave their links in the next tick, and returns their number. */
+    int collectDatagrams() {
+        return wheel.collectNextTick();
+    }
+
+    void deliverDatagrams(DevicePrefetcher prefetcher) {
+        IntArrayList positions = wheel.getDuePositions();
+        int start = 0;
+        while (start < positions.size()) {
+            int end = start;
+            for (; end < positions.size() && !prefetcher.isFull(); end++) {
+                int position = positions.getInt(end);
+                prefetcher.addDelivery(wheel.getSlot(position), wheel.getAttachment(position));
+            }
+            prefetcher.prefetchDeliveries();
+            for (; start < end; start++) {
+                int position = positions.getInt(start);
+                Object attachment = wheel.takeAttachment(position);
+                if (!linkDownSlots.get(wheel.getSlot(position))) {
+                    deliverDatagram(wheel.getSlot(position), wheel.getRoute(position), attachment, wheel.getArray(), wheel.getOffset(position), wheel.getLength(position));
+                }
+            }
+        }
+        wheel.releaseDueEntries();
+    }
+
+    /** A message is lost if its link is down when it is due. */
+    void setLinkState(int slot, boolean isUp) {
+        linkDownSlots.set(slot, !isUp);
+    }
+
+    /** Has the next sync that leaves the device's link recorded as its contact. */
+    void awaitContact(int slot) {
+        returnedSlots.set(slot);
     }
 
     /** Returns the datagrams that have entered the links, in either direction. */
@@ -96,14 +146,7 @@ final class AccessNetwork {
         return datagramBytes;
     }
 
-    void flushDatagrams() {
-        sockets.flushDatagrams();
-        flushCount++;
-    }
-
-    long prefetchMappings(int slot) {
-        return mappings.prefetchMappings(slot);
-    }
+    
 
     void clearMappings(SimulatedDevice device) {
         mappings.clearMappings(device.slot);
@@ -126,9 +169,9 @@ final class AccessNetwork {
         }
     }
 
-    /** A device's probe socket has mappings of its own. */
-    private static int getEndpointNumber(ServerPort port, boolean isProbeSocket) {
-        return isProbeSocket ? port.number() | PROBE_SOCKET_FLAG : port.number();
+
+    private static int getEndpointNumber(int portNumber, boolean isProbeSocket) {
+        return isProbeSocket ? portNumber | PROBE_SOCKET_FLAG : portNumber;
     }
 
     private void countDatagram(int payloadLength) {
@@ -136,143 +179,70 @@ final class AccessNetwork {
         datagramBytes += payloadLength + HomeLink.IP_AND_UDP_HEADER_BYTES;
     }
 
-    private void startTransit(Transit transit, Direction direction, long sentMicros) {
-        if (holds.isEmpty() || !offerToHolds(transit, direction)) {
-            loop.scheduleTask(sentMicros + transit.device.link.drawDelayMicros(), transit);
+    private void startTransit(int slot, HomeLink link, int route, @Nullable Object attachment, byte[] array, int length, long sentMicros) {
+        if (!holds.isEmpty()) {
+            byte[] bytes = Arrays.copyOf(array, length);
+            Direction direction = (route & TO_DEVICE_FLAG) == 0 ? Direction.TO_SERVER : Direction.TO_DEVICE;
+            if (offerToHolds(slot, direction, () -> deliverDatagram(slot, route, attachment, bytes, 0, length))) {
+                return;
+            }
         }
+        wheel.addEntry(EventLoop.toNearestTick(sentMicros + link.drawDelayMicros()), slot, route, attachment, array, 0, length);
+    }
+
+    private void deliverDatagram(int slot, int route, @Nullable Object attachment, byte[] array, int offset, int length) {
+        int portNumber = route & ServerPort.MAX_NUMBER;
+        int socketIndex = route >>> SOCKET_SHIFT;
+        if (attachment instanceof FromNode message) {
+            loop.updateTime();
+            SimulatedDevice device = devices[slot];
+            long earliestMillis = device.link.findEarliestMappingMillis(loop.getNowMillis());
+            if (mappings.hasMapping(slot, getEndpointNumber(portNumber, device.isProbeReply(message)), socketIndex, earliestMillis)) {
+                device.receiveMessage(message);
+            }
+            return;
+        }
+        if (attachment instanceof LoggedCommand confirmed) {
+            loop.updateTime();
+            devices[slot].recorder.logConfirmed(confirmed);
+        }
+        if ((route & SYNC_FLAG) != 0 && returnedSlots.get(slot)) {
+            returnedSlots.clear(slot);
+            loop.updateTime();
+            devices[slot].recorder.recordContact();
+        }
+        sockets.sendDatagram(slot, socketIndex, portNumber, array, offset, length);
     }
 
     /** Gives a copy to each duplicating hold and to the first delaying one, and returns whether one delays it. */
-    private boolean offerToHolds(Transit transit, Direction direction) {
+    private boolean offerToHolds(int slot, Direction direction, Runnable delivery) {
         boolean isDelayed = false;
         for (MessageHold hold : holds.values()) {
             boolean isDelaying = hold.getMode() == HoldMode.DELAY;
-            if (!(isDelaying && isDelayed)
-                    && hold.capturesMessage(transit.device.slot, direction, loop.getNowMicros())) {
-                hold.addMessage(transit.createCopy());
+            if (!(isDelaying && isDelayed) && hold.capturesMessage(slot, direction, loop.getNowMicros())) {
+                hold.addMessage(new Transit(slot, delivery));
                 isDelayed |= isDelaying;
             }
         }
         return isDelayed;
     }
 
-    /** A message in a link, which is lost if the link is down when it is due. */
-    private abstract class Transit extends TaskWheel.Task {
-        final SimulatedDevice device;
-
-        Transit(SimulatedDevice device) {
-            this.device = device;
-        }
-
-        @Override
-        protected final void run() {
-            if (device.isLinkUp()) {
-                loop.updateTime();
-                deliverMessage();
-            }
-        }
-
-        @Override
-        protected final long prefetchData() {
-            return device.recorder.prefetchConfirmation();
-        }
-
-        abstract void deliverMessage();
-
-        abstract Transit createCopy();
-    }
-
-    private final class StreamMessage extends Transit {
+    /** A held datagram, or a message of a TCP connection. */
+    private final class Transit extends TaskWheel.Task {
+        private final int slot;
         private final Runnable delivery;
 
-        StreamMessage(SimulatedDevice device, Runnable delivery) {
-            super(device);
+        Transit(int slot, Runnable delivery) {
+            this.slot = slot;
             this.delivery = delivery;
         }
 
         @Override
-        void deliverMessage() {
-            delivery.run();
-        }
-
-        @Override
-        Transit createCopy() {
-            return new StreamMessage(device, delivery);
-        }
-    }
-
-    private final class ToServer extends Transit {
-        private final ServerPort destination;
-        private final int socketIndex;
-        private final byte[] datagram;
-        private final MessageKind kind;
-        private final @Nullable LoggedCommand confirmed;
-
-        ToServer(
-                SimulatedDevice device,
-                ServerPort destination,
-                int socketIndex,
-                byte[] datagram,
-                MessageKind kind,
-                @Nullable LoggedCommand confirmed) {
-            super(device);
-            this.destination = destination;
-            this.socketIndex = socketIndex;
-            this.datagram = datagram;
-            this.kind = kind;
-            this.confirmed = confirmed;
-        }
-
-        @Override
-        void deliverMessage() {
-            if (confirmed != null) {
-                device.recorder.logConfirmed(confirmed);
+        protected void run() {
+            if (!linkDownSlots.get(slot)) {
+                loop.updateTime();
+                delivery.run();
             }
-            if (kind == MessageKind.SYNC) {
-                device.recorder.recordContact();
-            }
-            // A flush may reorder datagrams, so it holds at most one of each device.
-            if (device.pendingFlushNumber > flushCount) {
-                flushDatagrams();
-            }
-            device.pendingFlushNumber = flushCount + 1;
-            sockets.sendDatagram(socketIndex, destination, datagram);
-        }
-
-        @Override
-        Transit createCopy() {
-            return new ToServer(device, destination, socketIndex, datagram, kind, confirmed);
-        }
-    }
-
-    private final class ToDevice extends Transit {
-        private final ServerPort source;
-        private final int socketIndex;
-        private final FromNode message;
-
-        ToDevice(SimulatedDevice device, ServerPort source, int socketIndex, FromNode message) {
-            super(device);
-            setPrefetchKey(device.slot);
-            this.source = source;
-            this.socketIndex = socketIndex;
-            this.message = message;
-        }
-
-        @Override
-        void deliverMessage() {
-            long earliestMillis = device.link.findEarliestMappingMillis(loop.getNowMillis());
-            if (mappings.hasMapping(
-                    device.slot,
-                    getEndpointNumber(source, device.isProbeReply(message)),
-                    socketIndex,
-                    earliestMillis)) {
-                device.receiveMessage(message);
-            }
-        }
-
-        @Override
-        Transit createCopy() {
-            return new ToDevice(device, source, socketIndex, message);
         }
     }
 }

@@ -92,18 +92,16 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 Math.clamp(
                         deviceNumbers.length / DEVICES_PER_SOCKET, MIN_SOCKET_COUNT, RouterMappings.MAX_SOCKET_COUNT),
                 blueprint.credentials().listHosts());
-        context = new GroupContext(
+        devices = new SimulatedDevice[deviceNumbers.length];
+var mappings = new RouterMappings(deviceNumbers.length, sockets.getSocketCount(), Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount));
+context = new GroupContext(
                 loop,
                 new TimerWheel(1, TimerWheel.MAX_BUCKET_COUNT, loop.getNextTick() - 1),
                 // Session nonces must differ between runs against one cluster, so this stream is not seeded.
                 new AgentRuntime(blueprint.createAgentSettings(), new SplittableRandom()),
                 new AccessNetwork(
                         loop,
-                        sockets,
-                        new RouterMappings(
-                                deviceNumbers.length,
-                                sockets.getSocketCount(),
-                                Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount))),
+                        sockets, mappings, devices),
                 log,
                 new ReadingContext(
                         blueprint.originMillis(),
@@ -114,8 +112,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 (long) (OVERRIDE_APPLIANCE_HOURS
                         * 3600e6
                         / definition.behavior().timeFactor()));
-        devices = new SimulatedDevice[deviceNumbers.length];
-        prefetcher = new DevicePrefetcher(devices, context.network());
+        prefetcher = new DevicePrefetcher(devices, mappings, context.wakeups());
         input = new InputBatch(context, devices, prefetcher);
         createDevices();
     }
@@ -132,32 +129,39 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
     }
 
     @Override
-    public void prefetchState(int[] slots, int count) {
-        prefetcher.prefetchDevices(slots, count);
-    }
+    public int collectMessages() {
+return context.network().collectDatagrams();
+}
 
     @Override
     public void flushOutput() {
-        context.network().flushDatagrams();
+        sockets.flushDatagrams();
     }
 
     @Override
-    public int runNextTick() {
+    public int collectTimers() {
         if (bootedCount < devices.length) {
             bootDevices();
         }
         if (outages != null) {
             outages.runNextTick();
         }
-        dueSlots.clear();
-        int dueCount = context.wakeups().runNextTick(dueSlotCollector);
-        prefetchState(dueSlots.elements(), dueCount);
-        for (int index = 0; index < dueCount; index++) {
-            loop.updateTime();
-            devices[dueSlots.getInt(index)].wakeUp();
-        }
-        return dueCount;
-    }
+        return context.wakeups().runNextTick(dueSlotCollector);
+}
+
+@Override
+public void runBatch() {
+context.network().deliverDatagrams(prefetcher);
+for (int start = 0; start < dueSlots.size(); start += DevicePrefetcher.BATCH_SIZE) {
+int end = Math.min(dueSlots.size(), start + DevicePrefetcher.BATCH_SIZE);
+prefetcher.prefetchDevices(dueSlots.elements(), start, end);
+for (int index = start; index < end; index++) {
+loop.updateTime();
+devices[dueSlots.getInt(index)].wakeUp();
+}
+}
+dueSlots.clear();
+}
 
     public FleetProgress getProgress() {
         return new FleetProgress(

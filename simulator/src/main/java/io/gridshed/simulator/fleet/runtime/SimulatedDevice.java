@@ -26,8 +26,7 @@ final class SimulatedDevice extends DeviceHardware {
     final int slot;
 
     final HomeLink link;
-    /** The flush of {@link AccessNetwork} that sends the last datagram to have left the link. */
-    long pendingFlushNumber;
+    
 
     private final DeviceCredentials credentials;
     private @Nullable DeviceAgent agent;
@@ -178,7 +177,7 @@ final class SimulatedDevice extends DeviceHardware {
             boolean mayBeUnreadable =
                     kind == MessageKind.SYNC && recorder.requiresNewSession() && !opensSession(datagram);
             context.network()
-                    .sendDatagram(this, node, kind, datagram, mayBeUnreadable ? null : getCommandToConfirm(kind));
+                    .sendDatagram(slot, link, node, kind, datagram, mayBeUnreadable ? null : getCommandToConfirm(kind));
         }
     }
 
@@ -193,7 +192,8 @@ final class SimulatedDevice extends DeviceHardware {
         isInOutage = isDown;
         updateLinkState();
         if (isLinkUp) {
-            recorder.startOutageReturn(readings.getUnacknowledgedCount());
+            context.network().awaitContact(slot);
+recorder.startOutageReturn(readings.getUnacknowledgedCount());
         }
     }
 
@@ -223,7 +223,8 @@ final class SimulatedDevice extends DeviceHardware {
         wakeUp(); // Meters the intervals that ended while the device was disconnected.
         isDisconnected = false;
         updateLinkState();
-        recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
+        context.network().awaitContact(slot);
+recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
         if (agent != null) {
             agent.notifyLinkUp(getDeviceMillis());
             finishAgentCall();
@@ -325,6 +326,7 @@ final class SimulatedDevice extends DeviceHardware {
         boolean isUp = !isDisconnected && !isInOutage && powerCutCount == 0;
         if (isUp != isLinkUp) {
             isLinkUp = isUp;
+context.network().setLinkState(slot, isUp);
             bootMicros = Long.MAX_VALUE;
             recorder.logEvent(isUp ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN);
             if (firmware != null) {

@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet.timer;
 
+import java.util.function.IntSupplier;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.server.node.ThreadPriorities;
@@ -46,20 +48,29 @@ public final class EventLoop {
      */
     private static final int NICE_INCREMENT = 3;
 
-    private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
+    /** The worker runs the work of several ticks together, up to these limits, so that its cache misses overlap. */
+private static final int MAX_BATCH_TICK_COUNT = 8;
+
+private static final int MIN_BATCH_SIZE = 128;
+
+private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Histogram lagMicros = new Histogram(2);
     private final TaskWheel tasks;
-    private final IntArrayList prefetchKeys = new IntArrayList();
-    private final Worker worker;
+    
+    private final int[] batchTickSizes = new int[MAX_BATCH_TICK_COUNT];
+private final Worker worker;
 
-    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-    private long prefetchChecksum;
+    
 
     private long nowMicros = ReferenceClock.getMicros();
     private long nextTaskTick = nowMicros / 1000;
     private long nextTimerTick = nextTaskTick;
-    private long timersRunMicros;
+    
+/** The first tick whose work the worker has collected and not finished, if there is one. */
+private long batchTick = Long.MAX_VALUE;
+
+private long timersRunMicros;
     private long inputDrainedMicros = nowMicros;
     private volatile long stopTick = Long.MAX_VALUE;
 
@@ -68,11 +79,14 @@ public final class EventLoop {
         /** Handles a bounded amount of input, and returns whether more is waiting. */
         boolean pollInput();
 
-        /** Runs the timers of the next tick, and returns their number. */
-        int runNextTick();
+        /** Collects the messages that are due in the next tick, and returns their number. */
+int collectMessages();
 
-        /** Loads the state that tasks with {@code keys[0..count)} are about to use. */
-        void prefetchState(int[] keys, int count);
+/** Collects the timers of the next tick, and returns their number. */
+int collectTimers();
+
+/** Runs all that has been collected. */
+void runBatch();
 
         /** Sends what the tasks have queued. */
         void flushOutput();
@@ -94,7 +108,7 @@ public final class EventLoop {
 
     public EventLoop(Worker worker) {
         this.worker = worker;
-        tasks = new TaskWheel(nextTaskTick, this::prefetchTasks);
+        tasks = new TaskWheel(nextTaskTick);
     }
 
     public void startThread(String name) {
@@ -147,15 +161,19 @@ public final class EventLoop {
         return nowMicros / 1000;
     }
 
-    /** Returns the tick that a {@link TimerWheel} of this loop's worker starts from. */
+    /** Returns the next tick of {@link Worker#collectTimers}, and before the start also of {@link Worker#collectMessages}. */
     public long getNextTick() {
         return nextTimerTick;
     }
 
     /** Schedules {@code task} at the tick nearest to {@code dueMicros}. */
     public void scheduleTask(long dueMicros, TaskWheel.Task task) {
-        tasks.scheduleTask((dueMicros + 500) / 1000, task);
-    }
+        tasks.scheduleTask(toNearestTick(dueMicros), task);
+}
+
+public static long toNearestTick(long timeMicros) {
+return (timeMicros + 500) / 1000;
+}
 
     public void scheduleAction(long delayMicros, Runnable action) {
         scheduleTask(nowMicros + delayMicros, new TaskWheel.Task() {
@@ -175,7 +193,7 @@ public final class EventLoop {
     /** Returns the longest time, in whole ticks, for which the present unit of work or any waiting one has been due. */
     public long getLagMicros() {
         // The counters advance before their tick runs.
-        long oldestTick = Math.min(Math.min(nextTaskTick, nextTimerTick) - 1, inputDrainedMicros / 1000);
+        long oldestTick = Math.min(Math.min(nextTaskTick, nextTimerTick) - 1, Math.min(batchTick, inputDrainedMicros / 1000));
         return (getNowMillis() + 1 - oldestTick) * 1000;
     }
 
@@ -214,7 +232,10 @@ public final class EventLoop {
         long dueTick = getNowMillis();
         long turnEndMicros = nowMicros + MAX_TURN_MICROS;
         while (nextTaskTick <= dueTick && nowMicros < turnEndMicros) {
-            recordLag(nextTaskTick++, tasks.runNextTick());
+            runBatch(nextTaskTick, dueTick, () -> {
+nextTaskTick++;
+return tasks.runNextTick() + worker.collectMessages();
+});
         }
         worker.flushOutput();
         updateTime();
@@ -245,30 +266,34 @@ public final class EventLoop {
         return true;
     }
 
-    private void prefetchTasks(List<TaskWheel.Task> dueTasks) {
-        prefetchKeys.clear();
-        long sum = 0;
-        for (TaskWheel.Task task : dueTasks) {
-            sum += task.prefetchData();
-            if (task.prefetchKey != TaskWheel.Task.NO_PREFETCH_KEY) {
-                prefetchKeys.add(task.prefetchKey);
-            }
-        }
-        prefetchChecksum = sum;
-        worker.prefetchState(prefetchKeys.elements(), prefetchKeys.size());
-    }
+    
 
     private void runTimers() {
         timersRunMicros = nowMicros;
         while (nextTimerTick <= getNowMillis() && nowMicros < timersRunMicros + MAX_TURN_MICROS) {
-            recordLag(nextTimerTick++, worker.runNextTick());
+            runBatch(nextTimerTick, getNowMillis(), () -> {
+nextTimerTick++;
+return worker.collectTimers();
+});
         }
     }
 
-    private void recordLag(long tick, int runCount) {
-        updateTime();
-        if (runCount > 0) {
-            lagMicros.recordValueWithCount(nowMicros - tick * 1000, runCount);
-        }
-    }
+    /** @param startNextTick returns the amount of work in one more tick */
+private void runBatch(long firstTick, long lastDueTick, IntSupplier startNextTick) {
+batchTick = firstTick;
+int batchSize = 0;
+int tickCount = 0;
+do {
+batchTickSizes[tickCount] = startNextTick.getAsInt();
+batchSize += batchTickSizes[tickCount++];
+} while (firstTick + tickCount <= lastDueTick && tickCount < MAX_BATCH_TICK_COUNT && batchSize < MIN_BATCH_SIZE);
+worker.runBatch();
+batchTick = Long.MAX_VALUE;
+updateTime();
+for (int index = 0; index < tickCount; index++) {
+if (batchTickSizes[index] > 0) {
+lagMicros.recordValueWithCount(nowMicros - (firstTick + index) * 1000, batchTickSizes[index]);
+}
+}
+}
 }

@@ -10,39 +10,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskWheel {
     private static final int SLOT_COUNT = 1 << 14;
-    private static final int MAX_EXPECTED_TASK_COUNT = 256;
+    
 
     private final @Nullable Slot[] slots = new Slot[SLOT_COUNT];
-    private final Consumer<List<Task>> prefetcher;
+    
     private long nextTick;
-    /** The capacity of a new list: enough for a tick like the last one. */
-    private int expectedTaskCount;
+    
 
     private record Slot(List<Task> tasks) {}
 
     /** Is in at most one wheel at a time. */
     public abstract static class Task {
-        static final int NO_PREFETCH_KEY = -1;
-
-        int prefetchKey = NO_PREFETCH_KEY;
+        
         private long dueTick;
 
-        /** Has the loop pass {@code key} to {@link EventLoop.Worker#prefetchState} before this task runs. */
-        protected final void setPrefetchKey(int key) {
-            prefetchKey = key;
-        }
-
-        /** Reads what {@link #run} needs first, and returns any value that depends on it. */
-        protected long prefetchData() {
-            return 0;
-        }
+        
 
         protected abstract void run();
     }
 
-    /** @param prefetcher is given the tasks of a tick before they run */
-    public TaskWheel(long firstTick, Consumer<List<Task>> prefetcher) {
-        this.prefetcher = prefetcher;
+    public TaskWheel(long firstTick) {
         nextTick = firstTick;
     }
 
@@ -52,7 +39,7 @@ public final class TaskWheel {
         int index = (int) (task.dueTick & (SLOT_COUNT - 1));
         Slot slot = slots[index];
         if (slot == null) {
-            slot = new Slot(new ArrayList<>(expectedTaskCount));
+            slot = new Slot(new ArrayList<>());
             slots[index] = slot;
         }
         slot.tasks().add(task);
@@ -67,8 +54,7 @@ public final class TaskWheel {
             return 0;
         }
         slots[index] = null;
-        expectedTaskCount = Math.min(2 * slot.tasks().size(), MAX_EXPECTED_TASK_COUNT);
-        prefetcher.accept(slot.tasks());
+        
         int runCount = 0;
         for (Task task : slot.tasks()) {
             if (task.dueTick == tick) {

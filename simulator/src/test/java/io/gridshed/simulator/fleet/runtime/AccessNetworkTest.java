@@ -33,44 +33,25 @@ class AccessNetworkTest {
     @CsvSource({"0, true", "1, false"})
     void refreshesARouterMappingOnlyWithADatagramThatIsNotLost(double loss, boolean expectsMapping) throws IOException {
         try (var sockets = new SharedSockets(1, List.of(HOST));
-                var log = new GroupLog(createOptions(), 0);
+                
                 var server = new DatagramSocket(0, InetAddress.ofLiteral(HOST))) {
             var node = new NodeAddress(HOST, server.getLocalPort(), server.getLocalPort(), server.getLocalPort());
             int endpointNumber = sockets.resolvePort(node, MessageKind.SYNC).number();
             var mappings = new RouterMappings(1, 1, 1);
             long refreshMillis = 1000;
             int socketIndex = mappings.refreshMapping(0, endpointNumber, 1, refreshMillis);
-            // The loop never starts and the device never boots, so neither uses its other parts.
-            var loop = new EventLoop(null);
-            var network = new AccessNetwork(loop, sockets, mappings);
-            var context = new GroupContext(loop, null, null, network, log, null, null, null, 0);
-            var link = new HomeLink(
+            // The loop never starts, so it needs no worker.
+var network = new AccessNetwork(new EventLoop(null), sockets, mappings, new SimulatedDevice[1]);
+var link = new HomeLink(
                     1, 0, NetworkSettings.DEFAULT, new LinkClass("home", 1, loss, 0, Distribution.ofConstant(0), 0));
-            var device = new SimulatedDevice(
-                    context,
-                    0,
-                    0,
-                    new DeviceCredentials("d0", new byte[16], new NodeList(List.of(node))),
-                    "north",
-                    null,
-                    null,
-                    link);
+            
 
-            network.sendDatagram(device, node, MessageKind.SYNC, new ByteWriter(1).writeByte(0), null);
+            network.sendDatagram(0, link, node, MessageKind.SYNC, new ByteWriter(1).writeByte(0), null);
 
             assertThat(mappings.hasMapping(0, endpointNumber, socketIndex, refreshMillis + 1))
                     .isEqualTo(expectsMapping);
         }
     }
 
-    private static FleetOptions createOptions() {
-        return new FleetOptions(
-                FleetFixtures.createPopulation(
-                        1, 1, "{region_fractions: {north: 1}, device_types: {battery: {fraction: 1}}}"),
-                Shard.WHOLE_FLEET,
-                Path.of(""),
-                null,
-                HistoryWriter.createDiscarding(),
-                1);
-    }
+    
 }

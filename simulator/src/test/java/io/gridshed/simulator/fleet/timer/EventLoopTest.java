@@ -53,12 +53,17 @@ class EventLoopTest implements EventLoop.Worker {
     }
 
     @Override
-    public int runNextTick() {
+    public int collectMessages() {
+return 0;
+}
+
+@Override
+public int collectTimers() {
         return 0;
     }
 
     @Override
-    public void prefetchState(int[] keys, int count) {}
+    public void runBatch() {}
 
     @Override
     public void flushOutput() {}

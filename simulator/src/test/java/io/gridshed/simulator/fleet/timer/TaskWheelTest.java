@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class TaskWheelTest {
     @Test
     void runsTasksByTickAndThenInSchedulingOrder() {
-        var wheel = new TaskWheel(100, _ -> {});
+        var wheel = new TaskWheel(100);
         List<String> runs = new ArrayList<>();
         long[] tick = {100};
         scheduleAction(wheel, 105 + 32_768, () -> runs.add("distant@" + tick[0]));
