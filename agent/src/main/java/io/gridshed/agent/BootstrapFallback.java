@@ -30,14 +30,15 @@ final class BootstrapFallback {
         if (turn < 0 || turn % 2 == 1) {
             return null;
         }
-        NodeList bootstrapNodes = core.credentials.bootstrapNodes();
+        NodeList bootstrapNodes = core.getCredentials().bootstrapNodes();
         List<NodeAddress> formerNodes = core.getFormerNodes().stream()
                 .filter(node -> !bootstrapNodes.getNodes().contains(node))
                 .toList();
         List<NodeAddress> otherNodes = Stream.concat(
                         formerNodes.stream(),
                         IntStream.range(0, bootstrapNodes.getNodes().size())
-                                .mapToObj(rank -> bootstrapNodes.getRankedNode(core.credentials.deviceId(), rank)))
+                                .mapToObj(rank -> bootstrapNodes.getRankedNode(
+                                        core.getCredentials().deviceId(), rank)))
                 .filter(node -> !learnedNodes.contains(node))
                 .toList();
         return otherNodes.isEmpty() ? null : otherNodes.get(turn / 2 % otherNodes.size());
@@ -45,5 +46,9 @@ final class BootstrapFallback {
 
     void resetTurns() {
         triedCount = 0;
+    }
+
+    void transferState(AgentRecords records) {
+        triedCount = records.transferInt(triedCount);
     }
 }

@@ -68,7 +68,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     @Override
     public byte[] getDeviceKey() {
-        return core.credentials.key();
+        return core.getCredentials().key();
     }
 
     @SuppressWarnings("ReferenceEquality") // Session numbers repeat; the object is the session's identity.
@@ -110,7 +110,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         if (session == null || session.isExhausted()) {
             core.uploader.suspendUploads();
         } else if (isBacklog) {
-            runtime.endpoint.writeBacklogUpload(session, core.credentials.key(), chunk, runtime.output);
+            runtime.endpoint.writeBacklogUpload(session, core.getCredentials().key(), chunk, runtime.output);
             sendOutput(primary, MessageKind.BACKLOG_UPLOAD);
         } else {
             runtime.endpoint.writeUpload(session, chunk, runtime.output);
@@ -332,5 +332,14 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
 
     private void sendOutput(NodeLink link, MessageKind kind) {
         core.platform.sendDatagram(link.node, kind, core.runtime.output);
+    }
+
+    void transferState(AgentRecords records) {
+        flapEndMillis = records.transferNearTime(flapEndMillis);
+        retries.transferState(records);
+        keepalives.transferState(records);
+        routerProbe.transferState(records);
+        handshaker.transferState(records);
+        links.transferState(records);
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.agent;
 
+import io.gridshed.agent.platform.Agent;
 import io.gridshed.agent.platform.DevicePlatform;
 import io.gridshed.agent.platform.MqttClient;
 import io.gridshed.protocol.credential.DeviceCredentials;
@@ -7,17 +8,8 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.session.FromNode;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One device's side of the protocol. It has no thread, socket or clock: the platform passes the time to each call, and
- * after each call asks {@link #getNextDeadlineMillis()} when to call {@link #advanceTime}.
- *
- * <p>Times are milliseconds of a monotonic clock with any origin. It must keep running while the device sleeps, and
- * drift by at most 1,000 ppm. A reboot is a new agent on the same platform, whose appliance has stopped curtailing. Not
- * thread-safe; use it on the thread of its {@link AgentRuntime}.
- */
-public final class DeviceAgent {
-    /** The result of {@link #findRequestSentMillis} for a reply that the agent will ignore. */
-    public static final long NOT_OUTSTANDING = Long.MIN_VALUE;
+/** The agent of this release. Not thread-safe; use it on the thread of its {@link AgentRuntime}. */
+public final class DeviceAgent implements Agent {
 
     private final DeviceCore core;
     private final CoapTransport coap;
@@ -40,10 +32,7 @@ public final class DeviceAgent {
         coap = new CoapTransport(core, connectionId, nowMillis);
     }
 
-    /**
-     * Continues the reading interval that was open at boot, for a meter that latched its total at the interval's start.
-     * Otherwise that interval has no reading. Call it before the first sync.
-     */
+    @Override
     public void resumeInterval(long intervalStartMillis, long startEnergyJoules) {
         core.meter.resumeInterval(intervalStartMillis, startEnergyJoules);
     }
@@ -63,13 +52,13 @@ public final class DeviceAgent {
         return enableMqttFallback(client, nowMillis);
     }
 
-    /** Does all that is due. An early call is harmless; a late one delays the end of a curtailment. */
+    @Override
     public void advanceTime(long nowMillis) {
         core.advanceTime(nowMillis);
         sendDueMessages(nowMillis);
     }
 
-    /** Returns when {@link #advanceTime} is due, or {@link Long#MAX_VALUE}. It changes only in calls that take a time. */
+    @Override
     public long getNextDeadlineMillis() {
         long deadlineMillis = core.shadow.getNextDeadlineMillis();
         if (!isLinkUp) {
@@ -80,14 +69,12 @@ public final class DeviceAgent {
         return usesCoap && mqtt != null ? Math.min(deadlineMillis, coap.getNextDeadlineMillis()) : deadlineMillis;
     }
 
-    /**
-     * Returns when the open reading interval ends. It is not among the deadlines, since a whole fleet would wake at
-     * once: the next call reads the meter for that past time. A platform whose meter cannot do so wakes the agent then.
-     */
+    @Override
     public long getIntervalEndMillis() {
         return core.meter.getIntervalEndMillis();
     }
 
+    @Override
     public void receiveDatagram(byte[] array, int offset, int length, long nowMillis) {
         FromNode message = decodeDatagram(array, offset, length);
         if (message != null) {
@@ -95,32 +82,29 @@ public final class DeviceAgent {
         }
     }
 
-    /**
-     * The first half of {@link #receiveDatagram}: verifies and decodes, and changes nothing. A simulator can log the
-     * result, and then lose, delay or duplicate it. Returns null for a datagram that the agent would drop.
-     */
+    @Override
     public @Nullable FromNode decodeDatagram(byte[] array, int offset, int length) {
         return core.runtime.endpoint.decodeDatagram(array, offset, length, coap);
     }
 
-    /** The second half of {@link #receiveDatagram}. A message of a session that has since ended has no effect. */
+    @Override
     public void receiveMessage(FromNode message, long nowMillis) {
         core.advanceTime(nowMillis);
         coap.receiveMessage(message, nowMillis);
         sendDueMessages(nowMillis);
     }
 
-    /** Returns when the request that {@code response} answers was sent, or {@link #NOT_OUTSTANDING}. */
+    @Override
     public long findRequestSentMillis(FromNode.SyncResponse response) {
         return coap.findRequestSentMillis(response);
     }
 
-    /** Returns whether the message answers the outstanding probe, and so is addressed to the second socket. */
+    @Override
     public boolean isProbeReply(FromNode message) {
         return message instanceof FromNode.SyncResponse response && coap.routerProbe.isAnsweredBy(response);
     }
 
-    /** Records the resident's choice durably, ends any curtailment, and reports it at once. */
+    @Override
     public void setOptedOut(boolean isOptedOut, long nowMillis) {
         core.advanceTime(nowMillis);
         if (core.shadow.setOptedOut(isOptedOut, nowMillis)) {
@@ -129,13 +113,13 @@ public final class DeviceAgent {
         sendDueMessages(nowMillis);
     }
 
-    /** Stops sending, for a platform that knows that its network is down. Leases and metering continue. */
+    @Override
     public void notifyLinkDown(long nowMillis) {
         core.advanceTime(nowMillis);
         isLinkUp = false;
     }
 
-    /** Syncs at once, whether or not the agent was told of the outage. */
+    @Override
     public void notifyLinkUp(long nowMillis) {
         core.advanceTime(nowMillis);
         isLinkUp = true;
@@ -148,15 +132,17 @@ public final class DeviceAgent {
         sendDueMessages(nowMillis);
     }
 
+    @Override
     public SequenceNumber getAppliedSequenceNumber() {
         return core.shadow.getDurableState().sequenceNumber();
     }
 
+    @Override
     public boolean isCurtailing() {
         return core.shadow.isCurtailing();
     }
 
-    /** Returns whether the last exchange with the primary node succeeded. */
+    @Override
     public boolean isConnected() {
         return isLinkUp && getActiveTransport().isConnected();
     }
@@ -181,5 +167,19 @@ public final class DeviceAgent {
 
     private Transport getActiveTransport() {
         return mqtt != null && mqtt.isStarted() ? mqtt : coap;
+    }
+
+    void attachDevice(AgentTable.Device device) {
+        core.attachDevice(device);
+    }
+
+    /** Every field of an agent that differs between devices must be transferred; see {@link AgentRecords}. */
+    void transferState(AgentRecords records) {
+        if (mqtt != null) {
+            throw new IllegalStateException("An agent that uses MQTT cannot be kept in an AgentTable");
+        }
+        core.transferState(records);
+        isLinkUp = records.transferBoolean(isLinkUp);
+        coap.transferState(records);
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.agent;
 
+import io.gridshed.agent.platform.CredentialSource;
 import io.gridshed.agent.platform.DevicePlatform;
 import io.gridshed.agent.platform.DurableState;
 import io.gridshed.protocol.credential.DeviceCredentials;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** The part of an agent that does not depend on the transport. */
 final class DeviceCore {
     final AgentRuntime runtime;
-    final DeviceCredentials credentials;
-    final DevicePlatform platform;
+
     final ShadowStateMachine shadow;
     final IntervalMeter meter;
     final ReadingUploader uploader;
-    private final long bootMillis;
+    DevicePlatform platform;
+
+    private CredentialSource credentialSource;
+    private long bootMillis;
     private NodeList nodeList;
 
     /** The nodes of the region that the last redirect led away from. It may be the only one that can release the device. */
@@ -30,7 +33,7 @@ final class DeviceCore {
 
     DeviceCore(AgentRuntime runtime, DeviceCredentials credentials, DevicePlatform platform, long nowMillis) {
         this.runtime = runtime;
-        this.credentials = credentials;
+        this.credentialSource = () -> credentials;
         this.platform = platform;
         this.shadow = new ShadowStateMachine(platform);
         this.meter = new IntervalMeter(platform, runtime.settings.readingIntervalSeconds(), nowMillis);
@@ -43,6 +46,10 @@ final class DeviceCore {
     void advanceTime(long nowMillis) {
         meter.advanceTime(nowMillis, shadow);
         shadow.advanceTime(nowMillis);
+    }
+
+    DeviceCredentials getCredentials() {
+        return credentialSource.getCredentials();
     }
 
     NodeList getNodeList() {
@@ -109,5 +116,22 @@ final class DeviceCore {
         }
         platform.onSyncCompleted(nowMillis);
         return outcome == ShadowStateMachine.Outcome.APPLIED;
+    }
+
+    void attachDevice(AgentTable.Device device) {
+        platform = device;
+        credentialSource = device;
+        shadow.attachDevice(device);
+        meter.attachDevice(device);
+        uploader.attachDevice(device);
+    }
+
+    void transferState(AgentRecords records) {
+        meter.transferState(records);
+        shadow.transferState(records);
+        uploader.transferState(records);
+        bootMillis = records.transferLong(bootMillis);
+        nodeList = records.transferShared(nodeList);
+        formerNodes = records.transferShared(formerNodes);
     }
 }

@@ -90,4 +90,20 @@ class Exchange {
         attemptCount = 0;
         scheduleAttempt(startMillis);
     }
+
+    void transferState(AgentRecords records) {
+        deadlineMillis = records.transferNearTime(deadlineMillis);
+        failedAttemptCount = records.transferInt(failedAttemptCount);
+        failedNodeCount = records.transferInt(failedNodeCount);
+        attemptCount = records.transferByte(attemptCount);
+        isAwaitingReply = records.transferBoolean(isAwaitingReply);
+        number0 = records.transferInt(number0);
+        sentMillis0 = records.transferNearTime(sentMillis0);
+        number1 = records.transferInt(number1);
+        sentMillis1 = records.transferNearTime(sentMillis1);
+        number2 = records.transferInt(number2);
+        sentMillis2 = records.transferNearTime(sentMillis2);
+        number3 = records.transferInt(number3);
+        sentMillis3 = records.transferNearTime(sentMillis3);
+    }
 }

@@ -11,7 +11,7 @@ import io.gridshed.protocol.session.FromNode;
 final class Handshaker {
     private final DeviceCore core;
     private final NodeLinks links;
-    private final int connectionId;
+    private int connectionId;
     private int lastHelloNumber;
 
     Handshaker(DeviceCore core, NodeLinks links, int connectionId) {
@@ -27,7 +27,7 @@ final class Handshaker {
         lastHelloNumber = (lastHelloNumber + 1) % DeviceEndpoint.MAX_HELLO_NUMBER;
         boolean holdsCurtailment = core.shadow.holdsCurtailment();
         DeviceEndpoint.writeHello(
-                core.credentials.deviceId(),
+                core.getCredentials().deviceId(),
                 connectionId,
                 link.sessionNumber,
                 lastHelloNumber,
@@ -75,6 +75,11 @@ final class Handshaker {
         links.recordChallenge();
         link.candidateNode = null;
         link.session = runtime.endpoint.openSession(
-                core.credentials.key(), challenge, connectionId, link.sessionNumber, runtime.random.nextLong());
+                core.getCredentials().key(), challenge, connectionId, link.sessionNumber, runtime.random.nextLong());
+    }
+
+    void transferState(AgentRecords records) {
+        connectionId = records.transferInt(connectionId);
+        lastHelloNumber = records.transferInt(lastHelloNumber);
     }
 }

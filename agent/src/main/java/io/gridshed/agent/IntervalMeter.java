@@ -20,7 +20,7 @@ final class IntervalMeter {
     private static final long UNSET = Long.MIN_VALUE;
     private static final int JOULES_PER_WATT_HOUR = 3600;
 
-    private final DevicePlatform platform;
+    private DevicePlatform platform;
     private final int intervalMillis;
 
     /** The estimate of region time minus monotonic time. */
@@ -124,5 +124,18 @@ final class IntervalMeter {
 
     private static long roundToWattHours(long joules) {
         return Math.floorDiv(joules + JOULES_PER_WATT_HOUR / 2, JOULES_PER_WATT_HOUR);
+    }
+
+    void attachDevice(AgentTable.Device device) {
+        platform = device;
+    }
+
+    void transferState(AgentRecords records) {
+        advancedUntilMillis = records.transferPresentTime(advancedUntilMillis);
+        offsetMillis = records.transferLong(offsetMillis);
+        boundaryMillis = records.transferLong(boundaryMillis);
+        startWattHours = records.transferLong(startWattHours);
+        resetSinceMillis = records.transferLong(resetSinceMillis);
+        curtailedMillis = records.transferInt(curtailedMillis);
     }
 }

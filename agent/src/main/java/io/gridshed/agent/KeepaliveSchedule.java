@@ -5,7 +5,7 @@ package io.gridshed.agent;
  * synchronized, and its sessions take turns.
  */
 final class KeepaliveSchedule {
-    private final int phaseMillis;
+    private int phaseMillis;
 
     KeepaliveSchedule(AgentRuntime runtime) {
         phaseMillis = runtime.random.nextInt(Integer.MAX_VALUE);
@@ -15,5 +15,9 @@ final class KeepaliveSchedule {
     long getNextTurnMillis(int sessionIndex, int sessionCount, int intervalMillis, long nowMillis) {
         long turnMillis = (long) phaseMillis + intervalMillis * sessionIndex / sessionCount;
         return nowMillis + intervalMillis - Math.floorMod(nowMillis - turnMillis, intervalMillis);
+    }
+
+    void transferState(AgentRecords records) {
+        phaseMillis = records.transferInt(phaseMillis);
     }
 }

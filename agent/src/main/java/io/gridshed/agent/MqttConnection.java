@@ -52,7 +52,7 @@ final class MqttConnection implements Transport {
     MqttConnection(DeviceCore core, MqttClient client, long nowMillis) {
         this.core = core;
         this.client = client;
-        this.binding = new MqttBinding(core.credentials.deviceId());
+        this.binding = new MqttBinding(core.getCredentials().deviceId());
         this.retries = new RetryPolicy(core.shadow, nowMillis);
         this.fallback = new BootstrapFallback(core);
         this.keepalives = new KeepaliveSchedule(core.runtime);
@@ -124,7 +124,7 @@ final class MqttConnection implements Transport {
             NodeAddress node = selectNode();
             state = State.CONNECTING;
             exchange.scheduleExchange(nowMillis + CONNECT_TIMEOUT_MILLIS);
-            client.openConnection(node, core.credentials, binding.getDownlinkFilter());
+            client.openConnection(node, core.getCredentials(), binding.getDownlinkFilter());
         } else if (state == State.CONNECTING || (exchange.isAwaitingReply() && recordFailure())) {
             reconnectToNextNode(nowMillis);
         } else {
@@ -231,7 +231,9 @@ final class MqttConnection implements Transport {
         isAtBootstrapNode = bootstrapNode != null;
         NodeList nodeList = core.getNodeList();
         nodeRank %= nodeList.getNodes().size();
-        return bootstrapNode != null ? bootstrapNode : nodeList.getRankedNode(core.credentials.deviceId(), nodeRank);
+        return bootstrapNode != null
+                ? bootstrapNode
+                : nodeList.getRankedNode(core.getCredentials().deviceId(), nodeRank);
     }
 
     /** Returns whether the node has failed too often. */

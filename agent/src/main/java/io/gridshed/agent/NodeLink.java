@@ -16,6 +16,8 @@ final class NodeLink extends Exchange {
         FAILURE
     }
 
+    private static final Cause[] CAUSES = Cause.values();
+
     NodeAddress node;
     int sessionNumber;
     Cause cause = Cause.EVENT;
@@ -71,5 +73,19 @@ final class NodeLink extends Exchange {
         super.clearFailures();
         candidateNode = null;
         listedCandidateNode = null;
+    }
+
+    @Override
+    void transferState(AgentRecords records) {
+        super.transferState(records);
+        cause = CAUSES[records.transferByte(cause.ordinal())];
+        node = records.transferShared(node);
+        sessionNumber = records.transferByte(sessionNumber);
+        session = records.transferSession(session);
+        candidateNode = records.transferOptionalShared(candidateNode);
+        candidateHelloNumber = records.transferInt(candidateHelloNumber);
+        listedCandidateNode = records.transferOptionalShared(listedCandidateNode);
+        hasPrimaryAttempts = records.transferBoolean(hasPrimaryAttempts);
+        checkedMillis = records.transferNearTime(checkedMillis);
     }
 }

@@ -392,6 +392,24 @@ final class NodeLinks {
     }
 
     private NodeAddress getRankedNode(int rank) {
-        return nodeList.getRankedNode(core.credentials.deviceId(), rank);
+        return nodeList.getRankedNode(core.getCredentials().deviceId(), rank);
+    }
+
+    void transferState(AgentRecords records) {
+        fallback.transferState(records);
+        nodeList = records.transferShared(nodeList);
+        lastSessionNumber = records.transferByte(lastSessionNumber);
+        rebalanceMillis = records.transferNearTime(rebalanceMillis);
+        failureCount = records.transferInt(failureCount);
+        isResuming = records.transferBoolean(isResuming);
+        hasReopenedSession = records.transferBoolean(hasReopenedSession);
+        int linkCount = records.transferByte(links.length);
+        if (linkCount != links.length) {
+            links = new NodeLink[linkCount];
+            Arrays.setAll(links, _ -> new NodeLink(nodeList.getNodes().getFirst(), 0));
+        }
+        for (NodeLink link : links) {
+            link.transferState(records);
+        }
     }
 }

@@ -26,7 +26,7 @@ final class ReadingUploader {
     private static final int MAX_CARRIED_COUNT = 6;
     private static final long NO_UPLOAD = -1;
 
-    private final ReadingBuffer buffer;
+    private ReadingBuffer buffer;
     private final int keepaliveMillis;
     private final int maxCarriedCount;
     private long deadlineMillis = Long.MAX_VALUE;
@@ -183,5 +183,17 @@ final class ReadingUploader {
             attemptCount++;
             transport.sendUpload(chunk, isBacklog);
         }
+    }
+
+    void attachDevice(AgentTable.Device device) {
+        buffer = device;
+    }
+
+    void transferState(AgentRecords records) {
+        deadlineMillis = records.transferNearTime(deadlineMillis);
+        pendingStartMillis = records.transferLong(pendingStartMillis);
+        attemptCount = records.transferInt(attemptCount);
+        creditReadingCount = records.transferInt(creditReadingCount);
+        isDraining = records.transferBoolean(isDraining);
     }
 }

@@ -62,4 +62,10 @@ public final class RegionClock {
                 + remainingMillis
                 + Math.ceilDiv(remainingMillis * MAX_DRIFT_PPM, MILLION - MAX_DRIFT_PPM);
     }
+
+    void transferState(AgentRecords records) {
+        regionTimeMillis = records.transferLong(regionTimeMillis);
+        requestSentMillis = records.transferLong(requestSentMillis);
+        replyReceivedMillis = records.transferLong(replyReceivedMillis);
+    }
 }

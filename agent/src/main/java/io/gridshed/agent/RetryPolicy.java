@@ -127,4 +127,12 @@ final class RetryPolicy {
                 ? Math.min(grantedIntervalMillis, CURTAILED_INTERVAL_MILLIS)
                 : grantedIntervalMillis;
     }
+
+    void transferState(AgentRecords records) {
+        roundTrip.transferState(records);
+        grantedIntervalMillis = records.transferInt(grantedIntervalMillis);
+        tokenCount = records.transferByte(tokenCount);
+        burstTokenCount = records.transferByte(burstTokenCount);
+        refillMillis = records.transferNearTime(refillMillis);
+    }
 }

@@ -31,4 +31,9 @@ final class RoundTripEstimator {
     int getTimeoutMillis() {
         return smoothedMillis + 4 * variationMillis;
     }
+
+    void transferState(AgentRecords records) {
+        smoothedMillis = records.transferInt(smoothedMillis);
+        variationMillis = records.transferInt(variationMillis);
+    }
 }

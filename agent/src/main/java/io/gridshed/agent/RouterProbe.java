@@ -93,4 +93,12 @@ final class RouterProbe {
         deadlineMillis = nextSearchMillis;
         session = null;
     }
+
+    void transferState(AgentRecords records) {
+        provenIntervalMillis = records.transferInt(provenIntervalMillis);
+        attemptCount = records.transferByte(attemptCount);
+        deadlineMillis = records.transferNearTime(deadlineMillis);
+        session = records.transferSession(session);
+        requestNumber = records.transferInt(requestNumber);
+    }
 }

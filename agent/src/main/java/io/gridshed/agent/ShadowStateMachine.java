@@ -26,7 +26,7 @@ final class ShadowStateMachine {
         DISCARDED_AS_LATE
     }
 
-    private final DevicePlatform platform;
+    private DevicePlatform platform;
     private final RegionClock clock = new RegionClock();
     private DurableState durable;
 
@@ -228,5 +228,20 @@ final class ShadowStateMachine {
     private void storeState(DurableState state) {
         platform.storeState(state);
         durable = state;
+    }
+
+    void attachDevice(AgentTable.Device device) {
+        platform = device;
+        durable = device.loadState();
+    }
+
+    void transferState(AgentRecords records) {
+        clock.transferState(records);
+        heldCurtailment = records.transferState(heldCurtailment);
+        endMillis = records.transferLong(endMillis);
+        isCurtailing = records.transferBoolean(isCurtailing);
+        hasUnconfirmedToken = records.transferBoolean(hasUnconfirmedToken);
+        isInterrupted = records.transferBoolean(isInterrupted);
+        declinedEventId = records.transferEventId(declinedEventId);
     }
 }

@@ -2,7 +2,7 @@ package io.gridshed.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.platform.Agent;
 import io.gridshed.agent.platform.DurableState;
 import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.agent.platform.MessageKind;
@@ -21,9 +21,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** A device with a constant load, a drifting clock and a router. Its records are in true time. */
-final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient {
+final class TestHome extends MemoryStorage implements AgentTable.Device, MqttClient {
     static final String DEVICE_ID = "home-1";
     static final byte[] KEY = HexFormat.of().parseHex("000102030405060708090a0b0c0d0e0f");
     static final int POWER_WATTS = 1200;
@@ -31,7 +32,11 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     final List<DesiredState> appliedStates = new ArrayList<>();
     final List<Long> startTimes = new ArrayList<>();
     final List<Long> endTimes = new ArrayList<>();
-    DeviceAgent agent;
+    /** Every datagram that the agent has sent, and every state that it has stored. */
+    final List<Object> outputs = new ArrayList<>();
+
+    Agent agent;
+    Supplier<Agent> agentFactory;
     DesiredState curtailment;
     TestNode mqttNode;
     boolean isOnline = true;
@@ -45,7 +50,7 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     int expiredMappingCount;
 
     private final TestNetwork network;
-    private final AgentRuntime runtime;
+
     private final DeviceCredentials credentials;
     private final Map<NodeAddress, Long> lastSentMillis = new HashMap<>();
     private MqttTransport mqtt;
@@ -57,8 +62,9 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     TestHome(TestNetwork network, AgentSettings settings, NodeList bootstrapNodes) {
         super(settings.readingIntervalSeconds());
         this.network = network;
-        runtime = new AgentRuntime(settings, network.random);
         credentials = new DeviceCredentials(DEVICE_ID, KEY, bootstrapNodes);
+        var runtime = new AgentRuntime(settings, network.random);
+        agentFactory = () -> new DeviceAgent(runtime, credentials, 1, this, 0);
     }
 
     void bootDevice() {
@@ -67,8 +73,13 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
         }
         bootMillis = network.nowMillis;
         meterReadMillis = 0;
-        agent = new DeviceAgent(runtime, credentials, 1, this, 0);
+        agent = agentFactory.get();
         scheduleWakeUp();
+    }
+
+    @Override
+    public DeviceCredentials getCredentials() {
+        return credentials;
     }
 
     /** Fills the empty buffer with 48 hours of 300 s readings that end before the test's start. */
@@ -80,7 +91,8 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
     }
 
     void enableMqtt(boolean isOnlyTransport) {
-        mqtt = isOnlyTransport ? agent.enableMqttOnly(this, 0) : agent.enableMqttFallback(this, 0);
+        var current = (DeviceAgent) agent;
+        mqtt = isOnlyTransport ? current.enableMqttOnly(this, 0) : current.enableMqttFallback(this, 0);
     }
 
     long getMonotonicMillis() {
@@ -173,11 +185,13 @@ final class TestHome extends MemoryStorage implements DevicePlatform, MqttClient
         if (failsToStore) {
             throw new IllegalStateException("storage failed");
         }
+        outputs.add(state);
         super.storeState(state);
     }
 
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
+        outputs.add(List.of(network.nowMillis, node, kind, HexFormat.of().formatHex(datagram.toByteArray())));
         if (isOnline && !blocksUdp) {
             sentDatagramCount++;
             if (kind == MessageKind.PROBE) {

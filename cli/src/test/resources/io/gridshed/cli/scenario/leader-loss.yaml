@@ -10,6 +10,7 @@ cluster:
 fleet:
   region_fractions: {north: 1}
   exempt_fraction: 0.05
+  released_firmware_fraction: 0.2
   load_model: statistical
   device_types:
     thermostat: {fraction: 1, load_kw_mean: 2, shed_kw_mean: 1, shed_kw_sigma: 0.1, active_fraction: 1}

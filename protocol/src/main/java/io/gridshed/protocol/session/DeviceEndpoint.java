@@ -8,8 +8,8 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SyncRequest;
 import io.gridshed.protocol.oscore.ContextDeriver;
+import io.gridshed.protocol.oscore.ContextView;
 import io.gridshed.protocol.oscore.OscoreCipher;
-import io.gridshed.protocol.oscore.OscoreContext;
 import io.gridshed.protocol.oscore.OscoreId;
 import io.gridshed.protocol.oscore.OscoreOption;
 import io.gridshed.protocol.payload.PayloadReader;
@@ -87,11 +87,11 @@ public final class DeviceEndpoint {
     public DeviceSession openSession(
             byte[] deviceKey, Challenge challenge, int connectionId, int sessionNumber, long deviceNonce) {
         long nodeSenderId = SessionFormat.packNodeSenderId(packSessionName(connectionId, sessionNumber));
-        byte[] idContext =
-                new IdContext(challenge.serverNonce(), challenge.tag(), nodeSenderId, deviceNonce).encodeBytes();
+        var idContext = new IdContext(challenge.serverNonce(), challenge.tag(), nodeSenderId, deviceNonce);
         long deviceSenderId = SessionFormat.packDeviceSenderId(challenge.deviceIndex());
         return new DeviceSession(
-                deriver.deriveContext(deviceKey, SessionFormat.SESSION_SALT, idContext, deviceSenderId, nodeSenderId),
+                deriver.deriveContext(
+                        deviceKey, SessionFormat.SESSION_SALT, idContext.encodeBytes(), deviceSenderId, nodeSenderId),
                 idContext);
     }
 
@@ -103,7 +103,7 @@ public final class DeviceEndpoint {
         while (output.getLength() + AesCcm.TAG_LENGTH < ReleaseTokenIssuer.FULL_REJECTION_LENGTH) {
             output.writeByte(0);
         }
-        cipher.protectRequest(session.context, requestNumber, output, plaintextOffset);
+        cipher.protectRequest(session, requestNumber, output, plaintextOffset);
         return requestNumber;
     }
 
@@ -111,13 +111,13 @@ public final class DeviceEndpoint {
     public int writeProbe(DeviceSession session, int delayMillis, ByteWriter output) {
         int requestNumber = session.takeRequestNumber();
         int plaintextOffset = beginRequest(session, KIND_SYNC, SessionFormat.PROBE_PATH, requestNumber, output);
-        cipher.protectRequest(session.context, requestNumber, output.writeVarint(delayMillis), plaintextOffset);
+        cipher.protectRequest(session, requestNumber, output.writeVarint(delayMillis), plaintextOffset);
         return requestNumber;
     }
 
     /** Writes an upload for the device port, and returns the request number. */
     public int writeUpload(DeviceSession session, ReadingChunk chunk, ByteWriter output) {
-        return writeReadings(session, session.context, KIND_UPLOAD, chunk, output);
+        return writeReadings(session, session, KIND_UPLOAD, chunk, output);
     }
 
     /** Writes an upload for the backlog port, and returns the request number. */
@@ -126,16 +126,16 @@ public final class DeviceEndpoint {
             session.backlogContext = deriver.deriveContext(
                     deviceKey,
                     SessionFormat.BACKLOG_SALT,
-                    session.idContext,
-                    session.context.senderId(),
-                    session.context.recipientId());
+                    session.encodeIdContext(),
+                    session.senderId(),
+                    session.recipientId());
         }
         return writeReadings(session, session.backlogContext, KIND_BACKLOG, chunk, output);
     }
 
     /** Answers a push for which {@link DeviceSession#acceptPush} has just returned true. */
     public void writeConfirmation(FromNode.Push push, Confirmation confirmation, ByteWriter output) {
-        OscoreContext context = push.session().context;
+        ContextView context = push.session();
         Coap.writeHeader(
                 output.clearBytes(),
                 Coap.TYPE_NON_CONFIRMABLE,
@@ -221,7 +221,7 @@ public final class DeviceEndpoint {
     }
 
     private @Nullable FromNode decodePush(int sessionNumber, DeviceSession session) {
-        CoapMessage inner = cipher.verifyRequest(session.context, option.getPartialIv(), message);
+        CoapMessage inner = cipher.verifyRequest(session, option.getPartialIv(), message);
         if (inner == null || !inner.matchesRequest(Coap.CODE_PUT, SessionFormat.DESIRED_PATH)) {
             return null;
         }
@@ -237,7 +237,7 @@ public final class DeviceEndpoint {
     private @Nullable FromNode decodeResponse(int sessionNumber, DeviceSession session) {
         int kind = getRequestKind();
         int requestNumber = getRequestNumber();
-        OscoreContext context = kind == KIND_BACKLOG ? session.backlogContext : session.context;
+        ContextView context = kind == KIND_BACKLOG ? session.backlogContext : session;
         CoapMessage inner =
                 context == null ? null : cipher.verifyResponse(context, requestNumber, option.getPartialIv(), message);
         if (inner == null || inner.getCode() != Coap.CODE_CHANGED) {
@@ -259,7 +259,7 @@ public final class DeviceEndpoint {
     }
 
     private int writeReadings(
-            DeviceSession session, OscoreContext context, int kind, ReadingChunk chunk, ByteWriter output) {
+            DeviceSession session, ContextView context, int kind, ReadingChunk chunk, ByteWriter output) {
         int requestNumber = session.takeRequestNumber();
         int plaintextOffset = beginRequest(session, kind, SessionFormat.READINGS_PATH, requestNumber, output);
         cipher.protectRequest(context, requestNumber, output.writeBytes(chunk.getEncoded()), plaintextOffset);
@@ -269,12 +269,12 @@ public final class DeviceEndpoint {
     /** Writes a request up to its payload, and returns the offset of the plaintext. */
     private static int beginRequest(
             DeviceSession session, int kind, byte[] path, int requestNumber, ByteWriter output) {
-        OscoreContext context = session.context;
+        ContextView context = session;
         int messageId = (int) context.commonIvHigh() + requestNumber;
         writeRequestHeader(OscoreId.getValue(context.recipientId()), kind, requestNumber, messageId, output);
         boolean needsIdContext = kind == KIND_BACKLOG || !session.isEstablished();
         OscoreOption.writeOption(
-                output, 0, requestNumber, context.senderId(), needsIdContext ? session.idContext : null);
+                output, 0, requestNumber, context.senderId(), needsIdContext ? session.encodeIdContext() : null);
         int plaintextOffset = output.getLength();
         Coap.writePathAndMarker(output.writeByte(Coap.CODE_POST), path);
         return plaintextOffset;

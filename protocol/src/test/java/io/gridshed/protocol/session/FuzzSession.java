@@ -93,7 +93,7 @@ final class FuzzSession {
         return switch (Math.floorMod(selector, KIND_COUNT)) {
             case 0 -> {
                 int requestNumber = device.writeSync(session, SYNC, output);
-                cipher.protectRequest(session.context, requestNumber, output, replacePlaintext(plaintext));
+                cipher.protectRequest(session, requestNumber, output, replacePlaintext(plaintext));
                 yield verifyAtNode(output.toByteArray());
             }
             case 1 -> {
@@ -105,11 +105,7 @@ final class FuzzSession {
             default -> {
                 device.writeConfirmation(push, new Confirmation(SYNC.status()), output);
                 cipher.protectResponse(
-                        session.context,
-                        push.partialIv(),
-                        OscoreOption.NO_PARTIAL_IV,
-                        output,
-                        replacePlaintext(plaintext));
+                        session, push.partialIv(), OscoreOption.NO_PARTIAL_IV, output, replacePlaintext(plaintext));
                 yield verifyAtNode(output.toByteArray());
             }
         };

@@ -162,7 +162,7 @@ class SessionTest {
         DeviceSession first = fixture.openSession(challenge, 1);
         DeviceSession second = fixture.openSession(challenge, 2);
 
-        assertThat(second.context.senderKeyHigh()).isNotEqualTo(first.context.senderKeyHigh());
+        assertThat(second.senderKeyHigh()).isNotEqualTo(first.senderKeyHigh());
         assertThat(fixture.verifyAtNode(fixture.writeSync(first, request))).isInstanceOf(FromDevice.Sync.class);
         assertThat(fixture.verifyAtNode(fixture.writeSync(second, request))).isEqualTo(Rejection.NO_SESSION);
     }

@@ -123,6 +123,11 @@ public abstract class Appliance implements Cloneable {
         return getPowerWattsAt(timeMillis);
     }
 
+    /** Loads this object into the cache, and returns a value that depends on the loads. */
+    public final long prefetchFields() {
+        return timeMillis + stepIndex + (meter == null ? 0 : 1);
+    }
+
     /** Returns false if the device reports no power and no readings. */
     public final boolean hasMeter() {
         return meter == null || meter.getKind() != MeteringKind.NONE;

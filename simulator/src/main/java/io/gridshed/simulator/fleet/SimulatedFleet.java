@@ -74,8 +74,10 @@ public final class SimulatedFleet implements Fleet {
     public static Fleet startFleet(FleetOptions options) throws IOException {
         Population population = options.population();
         var shardDevices = new BitSet();
-        IntStream.range(0, population.getDeviceCount())
-                .filter(device -> options.shard().containsDevice(population, device))
+        IntStream.of(IntStream.range(0, population.getDeviceCount())
+                        .parallel()
+                        .filter(device -> options.shard().containsDevice(population, device))
+                        .toArray())
                 .forEach(shardDevices::set);
         var runningDevices = (BitSet) shardDevices.clone();
         shardDevices.stream().filter(population::isPermanentlyOffline).forEach(runningDevices::clear);

@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
  * A SplitMix64 stream that is a function of (seed, subject, purpose), so that the draws of one device do not depend
  * on any other device, on thread scheduling or on a server's decisions. Not thread-safe, and not cryptographic.
  */
-public final class RandomStream implements RandomGenerator {
+public class RandomStream implements RandomGenerator {
     private static final long INCREMENT = 0x9E3779B97F4A7C15L;
 
     private long state;
@@ -30,7 +30,7 @@ public final class RandomStream implements RandomGenerator {
     }
 
     @Override
-    public long nextLong() {
+    public final long nextLong() {
         state += INCREMENT;
         return mixBits(state);
     }

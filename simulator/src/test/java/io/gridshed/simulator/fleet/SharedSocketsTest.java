@@ -33,7 +33,14 @@ class SharedSocketsTest {
                 byte[] datagram = new byte[index % 6 == 0 ? 1 + random.nextInt(80) : 40];
                 random.nextBytes(datagram);
                 expected.put(isBacklog ? second : first, ByteBuffer.wrap(datagram));
-                sockets.sendDatagram(index, 0, sockets.resolvePort(node, isBacklog ? MessageKind.BACKLOG_UPLOAD : MessageKind.SYNC).number(), datagram, 0, datagram.length);
+                sockets.sendDatagram(
+                        index,
+                        0,
+                        sockets.resolvePort(node, isBacklog ? MessageKind.BACKLOG_UPLOAD : MessageKind.SYNC)
+                                .number(),
+                        datagram,
+                        0,
+                        datagram.length);
             }
             sockets.flushDatagrams();
 
@@ -52,28 +59,29 @@ class SharedSocketsTest {
     }
 
     @Test
-void keepsTheOrderOfOneSendersDatagrams() throws IOException {
-try (var sockets = new SharedSockets(1, List.of("127.0.0.1"));
-var server = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"))) {
-server.setSoTimeout(60_000);
-var node = new NodeAddress("127.0.0.1", server.getLocalPort(), 1, 1);
-int datagramCount = 140;
-for (int length = 1; length <= datagramCount; length++) {
-sockets.sendDatagram(7, 0, sockets.resolvePort(node, MessageKind.SYNC).number(), new byte[length], 0, length);
-}
+    void keepsTheOrderOfOneSendersDatagrams() throws IOException {
+        try (var sockets = new SharedSockets(1, List.of("127.0.0.1"));
+                var server = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"))) {
+            server.setSoTimeout(60_000);
+            var node = new NodeAddress("127.0.0.1", server.getLocalPort(), 1, 1);
+            int datagramCount = 140;
+            for (int length = 1; length <= datagramCount; length++) {
+                sockets.sendDatagram(
+                        7, 0, sockets.resolvePort(node, MessageKind.SYNC).number(), new byte[length], 0, length);
+            }
 
-sockets.flushDatagrams();
+            sockets.flushDatagrams();
 
-for (int length = 1; length <= datagramCount; length++) {
-var packet = new DatagramPacket(new byte[5000], 5000);
-server.receive(packet);
-assertThat(packet.getLength()).isEqualTo(length);
-}
-}
-}
+            for (int length = 1; length <= datagramCount; length++) {
+                var packet = new DatagramPacket(new byte[5000], 5000);
+                server.receive(packet);
+                assertThat(packet.getLength()).isEqualTo(length);
+            }
+        }
+    }
 
-@Test
-void reachesNodesOfBothAddressFamilies() throws IOException {
+    @Test
+    void reachesNodesOfBothAddressFamilies() throws IOException {
         assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "The host has no IPv6");
         List<String> hosts = List.of("127.0.0.1", "::1");
         try (var sockets = new SharedSockets(1, hosts)) {
@@ -82,7 +90,14 @@ void reachesNodesOfBothAddressFamilies() throws IOException {
                     server.setSoTimeout(60_000);
                     int port = server.getLocalPort();
                     var node = new NodeAddress(host, port, port, port);
-                    sockets.sendDatagram(0, 0, sockets.resolvePort(node, MessageKind.BACKLOG_UPLOAD).number(), new byte[] {7}, 0, 1);
+                    sockets.sendDatagram(
+                            0,
+                            0,
+                            sockets.resolvePort(node, MessageKind.BACKLOG_UPLOAD)
+                                    .number(),
+                            new byte[] {7},
+                            0,
+                            1);
                     sockets.flushDatagrams();
 
                     var packet = new DatagramPacket(new byte[1], 1);

@@ -1,12 +1,11 @@
 package io.gridshed.simulator.fleet.link;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The datagrams that are in the links of one event loop. Each lies, with its bytes, in a chunk of the tick at which it is due, so
@@ -32,7 +31,8 @@ public final class DatagramWheel {
     /** The first chunk is unused, so this is no position. */
     private static final int NONE = 0;
 
-    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle INT_VIEW =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
     /** Per bucket: its first chunk, and the position after its last entry. */
     private final int[] heads = new int[BUCKET_COUNT];
@@ -55,7 +55,8 @@ public final class DatagramWheel {
      *
      * @param route any number; like {@code slot} and {@code attachment}, it is only stored
      */
-    public void addEntry(long dueTick, int slot, int route, @Nullable Object attachment, byte[] array, int offset, int length) {
+    public void addEntry(
+            long dueTick, int slot, int route, @Nullable Object attachment, byte[] array, int offset, int length) {
         long tick = Math.clamp(dueTick, nextTick, nextTick + Integer.MAX_VALUE);
         int position = allocateEntry((int) tick & (BUCKET_COUNT - 1), computeEntryLength(length));
         setInt(position + SLOT_OFFSET, slot);
@@ -83,12 +84,21 @@ public final class DatagramWheel {
         for (; chunk != NONE; chunk = getInt(chunk + NEXT_CHUNK_OFFSET)) {
             dueChunks.add(chunk);
             int end = getInt(chunk + CHUNK_END_OFFSET);
-            for (int position = chunk + HEADER_LENGTH; position < end; position += computeEntryLength(getLength(position))) {
+            for (int position = chunk + HEADER_LENGTH;
+                    position < end;
+                    position += computeEntryLength(getLength(position))) {
                 int remainingTickCount = getInt(position + TICK_OFFSET) - (int) tick;
                 if (remainingTickCount == 0) {
                     duePositions.add(position);
                 } else {
-                    addEntry(tick + remainingTickCount, getSlot(position), getRoute(position), takeAttachment(position), chunks, getOffset(position), getLength(position));
+                    addEntry(
+                            tick + remainingTickCount,
+                            getSlot(position),
+                            getRoute(position),
+                            takeAttachment(position),
+                            chunks,
+                            getOffset(position),
+                            getLength(position));
                 }
             }
         }

@@ -8,9 +8,10 @@ import io.gridshed.simulator.random.RandomStream;
 /**
  * Decides what the access link of one home does to each datagram. Not thread-safe.
  *
- * <p>Loss follows a two-state Markov chain per direction, with the configured long-run rate and mean burst length.
+ * <p>Loss follows a two-state Markov chain per direction, with the configured long-run rate and mean burst length. A link is its own
+ * random stream, which spares each datagram a cache miss.
  */
-public final class HomeLink {
+public final class HomeLink extends RandomStream {
     /** The result for a datagram that never arrives. */
     public static final long DROPPED = -1;
 
@@ -22,7 +23,7 @@ public final class HomeLink {
     private static final int MAX_RETRANSMISSION_COUNT = 15;
 
     private final LinkClass linkClass;
-    private final RandomStream random;
+
     private final float lossAfterDelivery;
     private final float lossAfterLoss;
     private final int mappingTimeoutMillis;
@@ -37,14 +38,14 @@ public final class HomeLink {
     private long uplinkIdleMicros;
 
     public HomeLink(long seed, int home, NetworkSettings settings, LinkClass linkClass) {
+        super(seed, home, "link");
         this.linkClass = linkClass;
-        random = new RandomStream(seed, home, "link");
         double loss = linkClass.loss();
         // Independent losses already have bursts of mean length 1 / (1 - loss), so that is the lower limit.
         lossAfterLoss = (float) Math.max(loss, 1 - 1 / settings.lossBurstLengthMean());
         lossAfterDelivery = loss == 1 ? 1 : (float) (loss * (1 - lossAfterLoss) / (1 - loss));
         Distribution timeout = settings.idleMappingTimeoutSeconds();
-        mappingTimeoutMillis = timeout == null ? Integer.MAX_VALUE : (int) (1000 * timeout.drawValue(random));
+        mappingTimeoutMillis = timeout == null ? Integer.MAX_VALUE : (int) (1000 * timeout.drawValue(this));
         portChangeRandom = new RandomStream(seed, home, "port_change");
         meanPortChangeIntervalMillis = (float) (3_600_000 / settings.portChangeRatePerHour());
     }
@@ -63,8 +64,9 @@ public final class HomeLink {
         return Math.max(lastPortChangeMillis, nowMillis - mappingTimeoutMillis);
     }
 
-    public long getUplinkIdleMicros() {
-        return uplinkIdleMicros;
+    /** Loads this object into the cache, and returns a value that depends on the loads. */
+    public long prefetchFields() {
+        return uplinkIdleMicros + (wasDownlinkLoss ? 1 : 0);
     }
 
     /** Queues a datagram for the uplink. Returns when its last bit has been sent, or {@link #DROPPED}. */
@@ -95,7 +97,7 @@ public final class HomeLink {
 
     /** Returns a one-way delay. Delays are independent, so datagrams are reordered. */
     public long drawDelayMicros() {
-        return (long) (1000 * linkClass.delayMillis().drawValue(random));
+        return (long) (1000 * linkClass.delayMillis().drawValue(this));
     }
 
     /** Returns the one-way delay of a TCP segment, with a doubling retransmission timeout for each loss. */
@@ -111,13 +113,13 @@ public final class HomeLink {
     }
 
     private boolean drawLoss(boolean wasLoss) {
-        return random.nextDouble() < (wasLoss ? lossAfterLoss : lossAfterDelivery);
+        return nextDouble() < (wasLoss ? lossAfterLoss : lossAfterDelivery);
     }
 
     private int drawCopyCount(boolean isLost) {
         if (isLost) {
             return 0;
         }
-        return random.nextDouble() < linkClass.duplication() ? 2 : 1;
+        return nextDouble() < linkClass.duplication() ? 2 : 1;
     }
 }

@@ -1,16 +1,11 @@
 package io.gridshed.simulator.fleet.link;
 
 import com.google.common.primitives.Bytes;
-
-import java.util.function.IntFunction;
-
 import io.gridshed.gateway.socket.BatchSocket;
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /**
  * The datagrams that one socket is to send. Not thread-safe.
@@ -30,13 +25,12 @@ final class SendQueue {
     private final BatchSocket socket;
     private final IntFunction<ServerPort> ports;
     private final byte[] segments;
-    
 
     /** From the high bits: the round, the destination's number, the complement of the length, and the offset in {@link #datagrams}. */
     private final LongArrayList sortKeys = new LongArrayList();
 
-private byte[] datagrams = new byte[0];
-private int usedLength;
+    private byte[] datagrams = new byte[0];
+    private int usedLength;
 
     /** @param segments is overwritten by each flush, and has {@link BatchSocket#MAX_SEGMENTED_LENGTH} bytes */
     SendQueue(BatchSocket socket, IntFunction<ServerPort> ports, byte[] segments) {
@@ -49,9 +43,9 @@ private int usedLength;
     void addDatagram(int round, int portNumber, byte[] array, int offset, int length) {
         long group = (long) round << ServerPort.NUMBER_BITS | portNumber;
         sortKeys.add(group << PORT_SHIFT | (long) (LENGTH_MASK - length) << Integer.SIZE | usedLength);
-datagrams = Bytes.ensureCapacity(datagrams, usedLength + length, usedLength);
-System.arraycopy(array, offset, datagrams, usedLength, length);
-usedLength += length;
+        datagrams = Bytes.ensureCapacity(datagrams, usedLength + length, usedLength);
+        System.arraycopy(array, offset, datagrams, usedLength, length);
+        usedLength += length;
     }
 
     void flushDatagrams() {

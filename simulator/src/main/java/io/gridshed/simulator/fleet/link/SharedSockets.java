@@ -1,7 +1,5 @@
 package io.gridshed.simulator.fleet.link;
 
-import java.util.Arrays;
-
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.gateway.socket.BatchSocket;
 import io.gridshed.gateway.socket.PeerAddress;
@@ -15,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +27,11 @@ import java.util.Map;
 public final class SharedSockets implements Closeable {
     private static final int SENDER_HASH_COUNT = 1 << 13;
 
-/** By the hash of a sender: the datagrams that it has queued since the last flush. */
-private final byte[] queuedCounts = new byte[SENDER_HASH_COUNT];
+    /** By the hash of a sender: the datagrams that it has queued since the last flush. */
+    private final byte[] queuedCounts = new byte[SENDER_HASH_COUNT];
 
-private final List<ServerPort> portsByIndex = new ArrayList<>();
-private final List<BatchSocket> sockets = new ArrayList<>();
+    private final List<ServerPort> portsByIndex = new ArrayList<>();
+    private final List<BatchSocket> sockets = new ArrayList<>();
     private final List<SendQueue> sendQueues = new ArrayList<>();
     private final Map<AddressKey, ServerPort> portsByAddress = new HashMap<>();
     private final Map<NodeAddress, ServerPort> devicePorts = new HashMap<>();
@@ -65,7 +64,7 @@ private final List<BatchSocket> sockets = new ArrayList<>();
                 && addresses.stream().allMatch(InetAddress::isLoopbackAddress);
         var localAddress = isLoopback ? new InetSocketAddress(addresses.getFirst(), 0) : new InetSocketAddress(0);
         var segments = new byte[BatchSocket.MAX_SEGMENTED_LENGTH];
-for (int index = 0; index < socketCount; index++) {
+        for (int index = 0; index < socketCount; index++) {
             sockets.add(SocketProvider.getDefault().bindSocket(localAddress));
             sendQueues.add(new SendQueue(sockets.getLast(), number -> portsByIndex.get(number - 1), segments));
         }
@@ -82,12 +81,10 @@ for (int index = 0; index < socketCount; index++) {
             try {
                 InetAddress host = InetAddress.getByName(node.host());
                 var address = PeerAddress.fromSocketAddress(new InetSocketAddress(host, kind.selectUdpPort(node)));
-                port = portsByAddress.computeIfAbsent(
-                        new AddressKey(address),
-                        _ -> {
-portsByIndex.add(new ServerPort(portsByIndex.size() + 1, address, host.isLoopbackAddress()));
-return portsByIndex.getLast();
-});
+                port = portsByAddress.computeIfAbsent(new AddressKey(address), _ -> {
+                    portsByIndex.add(new ServerPort(portsByIndex.size() + 1, address, host.isLoopbackAddress()));
+                    return portsByIndex.getLast();
+                });
                 ports.put(node, port);
             } catch (UnknownHostException e) {
                 throw new UncheckedIOException("Cannot resolve node=" + node, e);
@@ -97,20 +94,20 @@ return portsByIndex.getLast();
     }
 
     /**
- * Queues a datagram until {@link #flushDatagrams}. One that the kernel then refuses is lost. Those of one {@code sender} from
- * one socket keep their order.
- */
-public void sendDatagram(int sender, int socketIndex, int portNumber, byte[] array, int offset, int length) {
-int hash = sender & (SENDER_HASH_COUNT - 1);
-if (queuedCounts[hash] == SendQueue.MAX_ROUND) {
-flushDatagrams();
-}
-sendQueues.get(socketIndex).addDatagram(queuedCounts[hash]++, portNumber, array, offset, length);
-}
+     * Queues a datagram until {@link #flushDatagrams}. One that the kernel then refuses is lost. Those of one {@code sender} from
+     * one socket keep their order.
+     */
+    public void sendDatagram(int sender, int socketIndex, int portNumber, byte[] array, int offset, int length) {
+        int hash = sender & (SENDER_HASH_COUNT - 1);
+        if (queuedCounts[hash] == SendQueue.MAX_ROUND) {
+            flushDatagrams();
+        }
+        sendQueues.get(socketIndex).addDatagram(queuedCounts[hash]++, portNumber, array, offset, length);
+    }
 
-public void flushDatagrams() {
-sendQueues.forEach(SendQueue::flushDatagrams);
-Arrays.fill(queuedCounts, (byte) 0);
+    public void flushDatagrams() {
+        sendQueues.forEach(SendQueue::flushDatagrams);
+        Arrays.fill(queuedCounts, (byte) 0);
     }
 
     /** Receives at most {@link BatchSocket#BATCH_SIZE} datagrams from each socket, and returns whether more may be waiting. */

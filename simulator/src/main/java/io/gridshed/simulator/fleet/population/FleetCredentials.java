@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet.population;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.format.InvalidInputException;
@@ -8,6 +10,7 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,41 +23,57 @@ import org.jspecify.annotations.Nullable;
 public final class FleetCredentials {
     private static final List<String> COLUMNS = List.of("device_id", "key", "bootstrap_nodes");
 
-    private final @Nullable DeviceCredentials[] credentialsByDevice;
+    private final RankedBitSet requiredDevices;
+
+    // By a device's rank among the required ones.
+    private final byte[] keys;
+    private final @Nullable NodeList[] bootstrapNodes;
+
     private final Map<String, NodeList> nodeLists = new HashMap<>();
 
-    private FleetCredentials(int deviceCount) {
-        credentialsByDevice = new DeviceCredentials[deviceCount];
+    private FleetCredentials(int deviceCount, IntPredicate isRequired) {
+        requiredDevices = new RankedBitSet(deviceCount, isRequired);
+        bootstrapNodes = new NodeList[requiredDevices.countBelow(deviceCount)];
+        keys = new byte[Math.multiplyExact(bootstrapNodes.length, DeviceCredentials.KEY_LENGTH)];
     }
 
     /** Reads the rows of the devices that satisfy {@code isRequired}, and ignores all others. */
     public static FleetCredentials readFile(Path file, Population population, IntPredicate isRequired)
             throws IOException {
-        var credentials = new FleetCredentials(population.getDeviceCount());
+        var credentials = new FleetCredentials(population.getDeviceCount(), isRequired);
         try (CsvReader reader = CsvReader.openReader(file, COLUMNS)) {
             Column deviceId = reader.getColumn("device_id");
             Column key = reader.getColumn("key");
             Column nodes = reader.getColumn("bootstrap_nodes");
             while (reader.nextRow()) {
                 int device = population.findDevice(deviceId.getText());
-                if (device < 0 || !isRequired.test(device)) {
+                if (device < 0 || !credentials.requiredDevices.containsNumber(device)) {
                     continue;
                 }
-                if (credentials.credentialsByDevice[device] != null) {
+                int rank = credentials.requiredDevices.countBelow(device);
+                if (credentials.bootstrapNodes[rank] != null) {
                     throw deviceId.createError("is repeated");
                 }
                 try {
-                    credentials.credentialsByDevice[device] = new DeviceCredentials(
+                    var row = new DeviceCredentials(
                             deviceId.getText(),
                             HexFormat.of().parseHex(key.getText()),
                             credentials.nodeLists.computeIfAbsent(nodes.getText(), NodeList::parseNodes));
+                    System.arraycopy(
+                            row.key(),
+                            0,
+                            credentials.keys,
+                            rank * DeviceCredentials.KEY_LENGTH,
+                            DeviceCredentials.KEY_LENGTH);
+                    credentials.bootstrapNodes[rank] = row.bootstrapNodes();
                 } catch (IllegalArgumentException e) {
                     throw reader.createError("invalid key or bootstrap_nodes: " + e.getMessage());
                 }
             }
         }
         for (int device = 0; device < population.getDeviceCount(); device++) {
-            if (credentials.credentialsByDevice[device] == null && isRequired.test(device)) {
+            if (credentials.requiredDevices.containsNumber(device)
+                    && credentials.bootstrapNodes[credentials.requiredDevices.countBelow(device)] == null) {
                 throw new InvalidInputException("%s: device_id=%s has no credentials; enroll the fleet first"
                         .formatted(file, Population.formatDeviceId(device)));
             }
@@ -73,6 +92,12 @@ public final class FleetCredentials {
     }
 
     public DeviceCredentials getCredentials(int device) {
-        return Objects.requireNonNull(credentialsByDevice[device]);
+        checkArgument(requiredDevices.containsNumber(device), "device=%s does not run in this process", device);
+        int rank = requiredDevices.countBelow(device);
+        return new DeviceCredentials(
+                Population.formatDeviceId(device),
+                Arrays.copyOfRange(
+                        keys, rank * DeviceCredentials.KEY_LENGTH, (rank + 1) * DeviceCredentials.KEY_LENGTH),
+                Objects.requireNonNull(bootstrapNodes[rank]));
     }
 }

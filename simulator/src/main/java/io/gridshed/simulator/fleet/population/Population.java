@@ -37,8 +37,11 @@ public final class Population {
     private final WeightedChoice<DeviceType> typeChoice;
     private final WeightedChoice<LinkClass> linkChoice;
     private final Map<DeviceType, WeightedChoice<Transport>> transportChoices = new EnumMap<>(DeviceType.class);
-    private final int[] homeByDevice;
-    private final Feeder[] feederByDevice;
+    private final WeightedChoice<Feeder> feederChoice;
+
+    /** The first device of each home. */
+    private final RankedBitSet homeStarts;
+
     private final Supplier<WeightedChoice<VendorCloudSettings>> cloudChoice = Suppliers.memoize(
             () -> new WeightedChoice<>(getDefinition().fleet().vendorClouds(), VendorCloudSettings::fraction));
     private final Supplier<Int2ObjectMap<String>> vendorGroups = Suppliers.memoize(this::assignVendorGroups);
@@ -61,18 +64,11 @@ public final class Population {
                                 transport -> typeSettings.transports().getOrDefault(transport, 0.0)));
             }
         });
-        homeByDevice = new int[definition.deviceCount()];
-        feederByDevice = new Feeder[definition.deviceCount()];
-        var feederChoice = new WeightedChoice<>(feeders, Feeder::fleetFraction);
-        int home = -1;
-        for (int device = 0; device < homeByDevice.length; device++) {
-            // Starting a home with a fixed probability makes home sizes geometric, with the configured mean.
-            if (device == 0 || drawUniform(device, "new_home") < 1 / settings.devicesPerHomeMean()) {
-                home++;
-            }
-            homeByDevice[device] = home;
-            feederByDevice[device] = feederChoice.chooseItem(drawUniform(home, "feeder"));
-        }
+        feederChoice = new WeightedChoice<>(feeders, Feeder::fleetFraction);
+        // Starting a home with a fixed probability makes home sizes geometric, with the configured mean.
+        homeStarts = new RankedBitSet(
+                definition.deviceCount(),
+                device -> device == 0 || drawUniform(device, "new_home") < 1 / settings.devicesPerHomeMean());
     }
 
     public static String formatDeviceId(int device) {
@@ -90,7 +86,7 @@ public final class Population {
     }
 
     public int getDeviceCount() {
-        return homeByDevice.length;
+        return definition.deviceCount();
     }
 
     public List<Feeder> getFeeders() {
@@ -98,15 +94,15 @@ public final class Population {
     }
 
     public int getHome(int device) {
-        return homeByDevice[device];
+        return homeStarts.countBelow(device + 1) - 1;
     }
 
     public Feeder getFeeder(int device) {
-        return feederByDevice[device];
+        return feederChoice.chooseItem(drawUniform(getHome(device), "feeder"));
     }
 
     public String getRegion(int device) {
-        return feederByDevice[device].region();
+        return getFeeder(device).region();
     }
 
     public DeviceType getType(int device) {
@@ -127,6 +123,12 @@ public final class Population {
 
     public boolean isPermanentlyOffline(int device) {
         return drawUniform(getHome(device), "offline") < definition.fleet().permanentlyOfflineFraction();
+    }
+
+    /** Returns whether the device runs the agent of release 0.3.0. Only a CoAP device can. */
+    public boolean hasReleasedFirmware(int device) {
+        return drawUniform(device, "firmware") < definition.fleet().releasedFirmwareFraction()
+                && getTransport(device) == Transport.COAP;
     }
 
     public boolean usesMqtt(int device) {
@@ -216,8 +218,10 @@ public final class Population {
                 getTransport(device) == Transport.VENDOR_CLOUD ? getConnectorName(device) : "");
     }
 
+    /** Calls {@code filter} on several threads. */
     public List<String> listDeviceIds(IntPredicate filter) {
         return IntStream.range(0, getDeviceCount())
+                .parallel()
                 .filter(filter)
                 .mapToObj(Population::formatDeviceId)
                 .toList();

@@ -73,6 +73,16 @@ public final class DeviceReadings {
         pendingHistoryStart = oldestHistoryInterval;
     }
 
+    /** Loads this object into the cache, and returns a value that depends on the loads. */
+    public long prefetchFields() {
+        return runWattHours + pendingHistoryEnd + (resend == null ? 0 : 1);
+    }
+
+    /** Likewise, for the metered readings. */
+    public long prefetchReadings() {
+        return metered.getInterval(0);
+    }
+
     public boolean hasPendingHistory() {
         return pendingHistoryStart < pendingHistoryEnd;
     }

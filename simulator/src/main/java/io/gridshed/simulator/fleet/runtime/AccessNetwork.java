@@ -1,14 +1,10 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import io.gridshed.simulator.fleet.link.DatagramWheel;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.session.FromNode;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.fleet.link.DatagramWheel;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.RouterMappings;
 import io.gridshed.simulator.fleet.link.ServerPort;
@@ -19,6 +15,9 @@ import io.gridshed.simulator.fleet.step.DeviceStep.ReleaseOrder;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.timer.TaskWheel;
 import io.gridshed.simulator.history.LoggedCommand;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -66,7 +65,13 @@ final class AccessNetwork {
     }
 
     /** @param confirmed the command to log as confirmed if the datagram leaves the link */
-    void sendDatagram(int slot, HomeLink link, NodeAddress node, MessageKind kind, ByteWriter datagram, @Nullable LoggedCommand confirmed) {
+    void sendDatagram(
+            int slot,
+            HomeLink link,
+            NodeAddress node,
+            MessageKind kind,
+            ByteWriter datagram,
+            @Nullable LoggedCommand confirmed) {
         countDatagram(datagram.getLength());
         long sentMicros = link.enqueueUplink(loop.getNowMicros(), datagram.getLength());
         int copyCount = sentMicros == HomeLink.DROPPED ? 0 : link.drawUplinkCopyCount();
@@ -76,7 +81,10 @@ final class AccessNetwork {
         int portNumber = sockets.resolvePort(node, kind).number();
         long nowMillis = loop.getNowMillis();
         int socketIndex = mappings.refreshMapping(
-                slot, getEndpointNumber(portNumber, kind == MessageKind.PROBE), link.findEarliestMappingMillis(nowMillis), nowMillis);
+                slot,
+                getEndpointNumber(portNumber, kind == MessageKind.PROBE),
+                link.findEarliestMappingMillis(nowMillis),
+                nowMillis);
         int route = socketIndex << SOCKET_SHIFT | (kind == MessageKind.SYNC ? SYNC_FLAG : 0) | portNumber;
         for (int copy = 0; copy < copyCount; copy++) {
             startTransit(slot, link, route, confirmed, datagram.getArray(), datagram.getLength(), sentMicros);
@@ -120,7 +128,13 @@ final class AccessNetwork {
                 int position = positions.getInt(start);
                 Object attachment = wheel.takeAttachment(position);
                 if (!linkDownSlots.get(wheel.getSlot(position))) {
-                    deliverDatagram(wheel.getSlot(position), wheel.getRoute(position), attachment, wheel.getArray(), wheel.getOffset(position), wheel.getLength(position));
+                    deliverDatagram(
+                            wheel.getSlot(position),
+                            wheel.getRoute(position),
+                            attachment,
+                            wheel.getArray(),
+                            wheel.getOffset(position),
+                            wheel.getLength(position));
                 }
             }
         }
@@ -146,8 +160,6 @@ final class AccessNetwork {
         return datagramBytes;
     }
 
-    
-
     void clearMappings(SimulatedDevice device) {
         mappings.clearMappings(device.slot);
     }
@@ -169,7 +181,6 @@ final class AccessNetwork {
         }
     }
 
-
     private static int getEndpointNumber(int portNumber, boolean isProbeSocket) {
         return isProbeSocket ? portNumber | PROBE_SOCKET_FLAG : portNumber;
     }
@@ -179,7 +190,14 @@ final class AccessNetwork {
         datagramBytes += payloadLength + HomeLink.IP_AND_UDP_HEADER_BYTES;
     }
 
-    private void startTransit(int slot, HomeLink link, int route, @Nullable Object attachment, byte[] array, int length, long sentMicros) {
+    private void startTransit(
+            int slot,
+            HomeLink link,
+            int route,
+            @Nullable Object attachment,
+            byte[] array,
+            int length,
+            long sentMicros) {
         if (!holds.isEmpty()) {
             byte[] bytes = Arrays.copyOf(array, length);
             Direction direction = (route & TO_DEVICE_FLAG) == 0 ? Direction.TO_SERVER : Direction.TO_DEVICE;
@@ -187,17 +205,26 @@ final class AccessNetwork {
                 return;
             }
         }
-        wheel.addEntry(EventLoop.toNearestTick(sentMicros + link.drawDelayMicros()), slot, route, attachment, array, 0, length);
+        wheel.addEntry(
+                EventLoop.toNearestTick(sentMicros + link.drawDelayMicros()),
+                slot,
+                route,
+                attachment,
+                array,
+                0,
+                length);
     }
 
-    private void deliverDatagram(int slot, int route, @Nullable Object attachment, byte[] array, int offset, int length) {
+    private void deliverDatagram(
+            int slot, int route, @Nullable Object attachment, byte[] array, int offset, int length) {
         int portNumber = route & ServerPort.MAX_NUMBER;
         int socketIndex = route >>> SOCKET_SHIFT;
         if (attachment instanceof FromNode message) {
             loop.updateTime();
             SimulatedDevice device = devices[slot];
             long earliestMillis = device.link.findEarliestMappingMillis(loop.getNowMillis());
-            if (mappings.hasMapping(slot, getEndpointNumber(portNumber, device.isProbeReply(message)), socketIndex, earliestMillis)) {
+            if (mappings.hasMapping(
+                    slot, getEndpointNumber(portNumber, device.isProbeReply(message)), socketIndex, earliestMillis)) {
                 device.receiveMessage(message);
             }
             return;

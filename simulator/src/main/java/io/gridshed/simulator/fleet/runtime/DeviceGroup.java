@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
-import io.gridshed.agent.AgentRuntime;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.simulator.fleet.EventTruth;
@@ -37,7 +36,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -93,15 +91,13 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                         deviceNumbers.length / DEVICES_PER_SOCKET, MIN_SOCKET_COUNT, RouterMappings.MAX_SOCKET_COUNT),
                 blueprint.credentials().listHosts());
         devices = new SimulatedDevice[deviceNumbers.length];
-var mappings = new RouterMappings(deviceNumbers.length, sockets.getSocketCount(), Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount));
-context = new GroupContext(
+        var mappings = new RouterMappings(
+                deviceNumbers.length, sockets.getSocketCount(), Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount));
+        context = new GroupContext(
                 loop,
                 new TimerWheel(1, TimerWheel.MAX_BUCKET_COUNT, loop.getNextTick() - 1),
-                // Session nonces must differ between runs against one cluster, so this stream is not seeded.
-                new AgentRuntime(blueprint.createAgentSettings(), new SplittableRandom()),
-                new AccessNetwork(
-                        loop,
-                        sockets, mappings, devices),
+                new GroupAgents(blueprint, deviceNumbers.length),
+                new AccessNetwork(loop, sockets, mappings, devices),
                 log,
                 new ReadingContext(
                         blueprint.originMillis(),
@@ -112,7 +108,7 @@ context = new GroupContext(
                 (long) (OVERRIDE_APPLIANCE_HOURS
                         * 3600e6
                         / definition.behavior().timeFactor()));
-        prefetcher = new DevicePrefetcher(devices, mappings, context.wakeups());
+        prefetcher = new DevicePrefetcher(devices, mappings, context.wakeups(), context.agents().table);
         input = new InputBatch(context, devices, prefetcher);
         createDevices();
     }
@@ -130,8 +126,8 @@ context = new GroupContext(
 
     @Override
     public int collectMessages() {
-return context.network().collectDatagrams();
-}
+        return context.network().collectDatagrams();
+    }
 
     @Override
     public void flushOutput() {
@@ -147,21 +143,21 @@ return context.network().collectDatagrams();
             outages.runNextTick();
         }
         return context.wakeups().runNextTick(dueSlotCollector);
-}
+    }
 
-@Override
-public void runBatch() {
-context.network().deliverDatagrams(prefetcher);
-for (int start = 0; start < dueSlots.size(); start += DevicePrefetcher.BATCH_SIZE) {
-int end = Math.min(dueSlots.size(), start + DevicePrefetcher.BATCH_SIZE);
-prefetcher.prefetchDevices(dueSlots.elements(), start, end);
-for (int index = start; index < end; index++) {
-loop.updateTime();
-devices[dueSlots.getInt(index)].wakeUp();
-}
-}
-dueSlots.clear();
-}
+    @Override
+    public void runBatch() {
+        context.network().deliverDatagrams(prefetcher);
+        for (int start = 0; start < dueSlots.size(); start += DevicePrefetcher.BATCH_SIZE) {
+            int end = Math.min(dueSlots.size(), start + DevicePrefetcher.BATCH_SIZE);
+            prefetcher.prefetchDevices(dueSlots.elements(), start, end);
+            for (int index = start; index < end; index++) {
+                loop.updateTime();
+                devices[dueSlots.getInt(index)].wakeUp();
+            }
+        }
+        dueSlots.clear();
+    }
 
     public FleetProgress getProgress() {
         return new FleetProgress(
@@ -299,7 +295,7 @@ dueSlots.clear();
                     context,
                     slot,
                     device,
-                    blueprint.credentials().getCredentials(device),
+                    population.hasReleasedFirmware(device),
                     population.getRegion(device),
                     blueprint
                             .appliances()

@@ -1,7 +1,8 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import io.gridshed.agent.platform.DevicePlatform;
+import io.gridshed.agent.AgentTable;
 import io.gridshed.agent.platform.DurableState;
+import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -15,7 +16,7 @@ import io.gridshed.simulator.fleet.truth.ShedLedger;
 import io.gridshed.simulator.history.PartitionWriter;
 
 /** The part of a device that survives a reboot: appliance, meter, clock and storage, as its agent sees them. */
-abstract class DeviceHardware implements DevicePlatform {
+abstract class DeviceHardware implements AgentTable.Device {
     private static final int JOULES_PER_WATT_HOUR = 3600;
 
     final GroupContext context;
@@ -26,6 +27,7 @@ abstract class DeviceHardware implements DevicePlatform {
     /** The first boot, or {@link Long#MAX_VALUE} once the link has gone down, which keeps its start out of the slowest times. */
     long bootMicros = Long.MAX_VALUE;
 
+    private final int deviceNumber;
     private final String region;
     private DurableState durableState = DurableState.FACTORY_NEW;
     private boolean hasConnected;
@@ -34,6 +36,7 @@ abstract class DeviceHardware implements DevicePlatform {
     DeviceHardware(GroupContext context, int deviceNumber, String region, Appliance appliance, DeviceClock clock) {
         this.context = context;
         this.clock = clock;
+        this.deviceNumber = deviceNumber;
         this.region = region;
         meter = new MeteredAppliance(appliance);
         PartitionWriter rows = context.log().addDevice(deviceNumber);
@@ -63,6 +66,11 @@ abstract class DeviceHardware implements DevicePlatform {
 
     final long getDeviceMillis() {
         return clock.toDeviceMillis(context.loop().getNowMicros());
+    }
+
+    @Override
+    public final DeviceCredentials getCredentials() {
+        return context.agents().credentials.getCredentials(deviceNumber);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.fleet.runtime;
 
+import io.gridshed.agent.AgentTable;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.FromNode;
@@ -18,6 +19,7 @@ final class DevicePrefetcher {
     private final SimulatedDevice[] devices;
     private final RouterMappings mappings;
     private final TimerWheel wakeups;
+    private final AgentTable agents;
     private final int[] receiverSlots = new int[BATCH_SIZE];
     private final @Nullable FromNode[] messages = new FromNode[BATCH_SIZE];
     private final int[] confirmingSlots = new int[BATCH_SIZE];
@@ -27,7 +29,8 @@ final class DevicePrefetcher {
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
     private long checksum;
 
-    DevicePrefetcher(SimulatedDevice[] devices, RouterMappings mappings, TimerWheel wakeups) {
+    DevicePrefetcher(SimulatedDevice[] devices, RouterMappings mappings, TimerWheel wakeups, AgentTable agents) {
+        this.agents = agents;
         this.devices = devices;
         this.mappings = mappings;
         this.wakeups = wakeups;
@@ -63,15 +66,11 @@ final class DevicePrefetcher {
 
     /** Loads only what a datagram uses when it enters the link. Its delivery loads the rest. */
     void prefetchReceivers(int[] slots, int count) {
-        long sum = prefetchReferences(slots, 0, count);
-        for (int index = 0; index < count; index++) {
-            sum += devices[slots[index]].prefetchReceiver();
-        }
-        checksum = sum;
+        checksum = prefetchReceivers(slots, 0, count);
     }
 
     void prefetchDevices(int[] slots, int start, int end) {
-        long sum = prefetchReferences(slots, start, end);
+        long sum = prefetchReceivers(slots, start, end);
         for (int index = start; index < end; index++) {
             sum += mappings.prefetchMappings(slots[index]) + (wakeups.hasTimer(slots[index]) ? 1 : 0);
         }
@@ -79,15 +78,32 @@ final class DevicePrefetcher {
             sum += devices[slots[index]].prefetchHardware();
         }
         for (int index = start; index < end; index++) {
-            sum += devices[slots[index]].prefetchAgent();
+            sum += devices[slots[index]].prefetchDetails();
+        }
+        for (int index = start; index < end; index++) {
+            sum += devices[slots[index]].readings.prefetchReadings();
         }
         checksum = sum;
+    }
+
+    private long prefetchReceivers(int[] slots, int start, int end) {
+        long sum = prefetchReferences(slots, start, end);
+        for (int index = start; index < end; index++) {
+            sum += agents.prefetchRecord(slots[index]);
+        }
+        for (int index = start; index < end; index++) {
+            sum += devices[slots[index]].prefetchReceiver();
+        }
+        for (int index = start; index < end; index++) {
+            sum += agents.prefetchSessions(slots[index]);
+        }
+        return sum;
     }
 
     private long prefetchReferences(int[] slots, int start, int end) {
         long sum = 0;
         for (int index = start; index < end; index++) {
-            sum += devices[slots[index]].slot;
+            sum += devices[slots[index]].prefetchFields();
         }
         return sum;
     }
@@ -95,7 +111,8 @@ final class DevicePrefetcher {
     private static long prefetchMessage(@Nullable FromNode message) {
         Command command = message instanceof FromNode.Push push
                 ? push.command()
-                : message instanceof FromNode.SyncResponse response && response.reply() instanceof SyncReply.Current current
+                : message instanceof FromNode.SyncResponse response
+                                && response.reply() instanceof SyncReply.Current current
                         ? current.command()
                         : null;
         return command == null ? 0 : command.state().sequenceNumber().index();

@@ -34,12 +34,12 @@ final class DeviceRecorder {
 
     /** Reads what {@link #logConfirmed} compares with. */
     long prefetchConfirmation() {
-        return confirmedMicros;
+        return confirmedMicros + (outageReturn == null ? 0 : 1);
     }
 
     /** Reads the logged commands; see {@link DevicePrefetcher}. */
     long prefetchCommands() {
-        return applied == null ? 0 : applied.command().index() + applied.state().expiresAtMillis();
+        return applied == null ? 0 : applied.command().index();
     }
 
     void logEvent(DeviceLogKind kind) {

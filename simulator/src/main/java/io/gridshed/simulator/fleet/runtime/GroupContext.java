@@ -1,6 +1,5 @@
 package io.gridshed.simulator.fleet.runtime;
 
-import io.gridshed.agent.AgentRuntime;
 import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.timer.EventLoop;
@@ -15,7 +14,7 @@ import io.gridshed.simulator.fleet.truth.ShedLedgers;
 record GroupContext(
         EventLoop loop,
         TimerWheel wakeups,
-        AgentRuntime agents,
+        GroupAgents agents,
         AccessNetwork network,
         GroupLog log,
         ReadingContext readings,

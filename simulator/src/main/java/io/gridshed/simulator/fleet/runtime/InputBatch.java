@@ -24,7 +24,7 @@ final class InputBatch implements SharedSockets.Receiver {
 
     @Override
     public void receiveDatagram(ServerPort source, int socketIndex, byte[] array, int length) {
-        long slot = context.agents().readConnectionId(array, 0, length);
+        long slot = context.agents().runtime.readConnectionId(array, 0, length);
         if (slot < 0 || slot >= devices.length) {
             return;
         }

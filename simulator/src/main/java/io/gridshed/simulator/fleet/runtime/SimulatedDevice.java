@@ -1,8 +1,8 @@
 package io.gridshed.simulator.fleet.runtime;
 
 import io.gridshed.agent.DeviceAgent;
+import io.gridshed.agent.platform.Agent;
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.session.DatagramHeader;
@@ -26,10 +26,13 @@ final class SimulatedDevice extends DeviceHardware {
     final int slot;
 
     final HomeLink link;
-    
 
-    private final DeviceCredentials credentials;
-    private @Nullable DeviceAgent agent;
+    private final boolean hasReleasedFirmware;
+
+    /** The running agent, unless it is in the group's table. */
+    private @Nullable Agent ownAgent;
+
+    private boolean hasAgentInTable;
     private @Nullable VendorFirmware firmware;
     private @Nullable MqttConnector mqttConnector;
     private @Nullable MqttAdapter mqtt;
@@ -43,14 +46,14 @@ final class SimulatedDevice extends DeviceHardware {
             GroupContext context,
             int slot,
             int deviceNumber,
-            DeviceCredentials credentials,
+            boolean hasReleasedFirmware,
             String region,
             Appliance appliance,
             DeviceClock clock,
             HomeLink link) {
         super(context, deviceNumber, region, appliance, clock);
         this.slot = slot;
-        this.credentials = credentials;
+        this.hasReleasedFirmware = hasReleasedFirmware;
         this.link = link;
     }
 
@@ -58,27 +61,30 @@ final class SimulatedDevice extends DeviceHardware {
         return isLinkUp;
     }
 
-    /** Reads a field of each object that the device refers to; see {@link DevicePrefetcher}. */
-    long prefetchHardware() {
-        return clock.zeroMicros()
-                + link.getUplinkIdleMicros()
-                + recorder.prefetchCommands()
-                + readings.getUnacknowledgedCount()
-                + (long) (meter.getAppliance().getEnergyWattHours()
-                        + meter.getAppliance().getPowerWatts())
-                + (agent == null ? 0 : agent.getAppliedSequenceNumber().index());
+    /** Reads this object's first and last fields; see {@link DevicePrefetcher}. */
+    long prefetchFields() {
+        return bootMicros + (mqtt == null ? slot : 0);
     }
 
-    /** Reads the link, the recorder and the primary session. */
+    /** Reads the objects to which this one refers, as far as a datagram needs them when it enters the link. */
     long prefetchReceiver() {
-        return link.getUplinkIdleMicros()
-                + recorder.prefetchCommands()
-                + (agent != null && agent.isConnected() ? 1 : 0);
+        return link.prefetchFields()
+                + recorder.prefetchConfirmation()
+                + clock.zeroMicros()
+                + loadState().optOutCounter();
     }
 
-    /** Reads the agent's timers, which are spread over most of its objects. */
-    long prefetchAgent() {
-        return agent == null ? 0 : agent.getNextDeadlineMillis() + agent.getIntervalEndMillis();
+    /** Reads the other objects to which this one refers. */
+    long prefetchHardware() {
+        return readings.prefetchFields() + (meter.wasEverCurtailed() ? 1 : 0);
+    }
+
+    /** Reads the objects to which those refer. */
+    long prefetchDetails() {
+        return recorder.prefetchCommands()
+                + readings.getUnacknowledgedCount()
+                + meter.getAppliance().prefetchFields()
+                + loadState().sequenceNumber().index();
     }
 
     /** Boots for the first time, as a device that has been metering since the origin. */
@@ -97,6 +103,7 @@ final class SimulatedDevice extends DeviceHardware {
     }
 
     void wakeUp() {
+        Agent agent = updateAgent();
         if (agent != null) {
             agent.advanceTime(getDeviceMillis());
         } else if (firmware != null && isRunning()) {
@@ -108,6 +115,7 @@ final class SimulatedDevice extends DeviceHardware {
     /** Decodes a datagram that enters the link, and logs the command in it. Returns null if the agent would drop it. */
     @Nullable
     FromNode inspectDatagram(byte[] array, int length) {
+        Agent agent = readAgent();
         if (agent == null) {
             return null;
         }
@@ -122,13 +130,13 @@ final class SimulatedDevice extends DeviceHardware {
         return message;
     }
 
-    /** @param requestSentMillis device time, or {@link DeviceAgent#NOT_OUTSTANDING} */
+    /** @param requestSentMillis device time, or {@link Agent#NOT_OUTSTANDING} */
     void logReply(SyncReply reply, long requestSentMillis, long inputLagMicros) {
         if (reply instanceof SyncReply.Current current
                 && !recorder.isRepeatedReply(current.command().state())) {
             recorder.logTransmitted(
                     current.command().state(),
-                    requestSentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(requestSentMillis),
+                    requestSentMillis == Agent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(requestSentMillis),
                     inputLagMicros);
         }
     }
@@ -156,6 +164,7 @@ final class SimulatedDevice extends DeviceHardware {
     }
 
     void receiveMessage(FromNode message) {
+        Agent agent = updateAgent();
         if (agent != null) {
             agent.receiveMessage(message, getDeviceMillis());
             finishAgentCall();
@@ -163,6 +172,7 @@ final class SimulatedDevice extends DeviceHardware {
     }
 
     boolean isProbeReply(FromNode message) {
+        Agent agent = readAgent();
         return agent != null && agent.isProbeReply(message);
     }
 
@@ -193,7 +203,7 @@ final class SimulatedDevice extends DeviceHardware {
         updateLinkState();
         if (isLinkUp) {
             context.network().awaitContact(slot);
-recorder.startOutageReturn(readings.getUnacknowledgedCount());
+            recorder.startOutageReturn(readings.getUnacknowledgedCount());
         }
     }
 
@@ -202,6 +212,7 @@ recorder.startOutageReturn(readings.getUnacknowledgedCount());
         updateLinkState();
         if (mode == DisconnectMode.RESET) {
             context.network().clearMappings(this);
+            Agent agent = updateAgent();
             if (agent != null) {
                 agent.notifyLinkDown(getDeviceMillis());
                 if (mqtt != null) {
@@ -224,7 +235,8 @@ recorder.startOutageReturn(readings.getUnacknowledgedCount());
         isDisconnected = false;
         updateLinkState();
         context.network().awaitContact(slot);
-recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
+        recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
+        Agent agent = updateAgent();
         if (agent != null) {
             agent.notifyLinkUp(getDeviceMillis());
             finishAgentCall();
@@ -237,7 +249,8 @@ recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
     /** Loses all that the agent has not stored durably, and boots again after {@code downtimeMicros}. */
     void rebootDevice(DisconnectMode mode, long downtimeMicros) {
         wakeUp();
-        agent = null;
+        ownAgent = null;
+        hasAgentInTable = false;
         if (firmware != null && isRunning()) {
             firmware.cutPower();
         }
@@ -281,6 +294,7 @@ recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
 
     /** Returns whether the setting changed. A device without power takes no input. */
     private boolean setOptedOut(boolean isOptedOut) {
+        Agent agent = updateAgent();
         if (agent != null && loadState().isOptedOut() != isOptedOut) {
             agent.setOptedOut(isOptedOut, getDeviceMillis());
         } else if (firmware == null || !isRunning() || !firmware.setOptedOut(isOptedOut)) {
@@ -295,10 +309,30 @@ recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
         return hasBooted && powerCutCount == 0;
     }
 
-    private DeviceAgent createAgent() {
-        agent = new DeviceAgent(context.agents(), credentials, slot, this, getDeviceMillis());
-        mqtt = mqttConnector == null ? null : new MqttAdapter(this, mqttConnector, agent);
+    private Agent createAgent() {
+        if (hasReleasedFirmware) {
+            ownAgent = context.agents().bootReleasedAgent(this);
+            return ownAgent;
+        }
+        DeviceAgent agent = context.agents().bootAgent(this);
+        if (mqttConnector == null) {
+            context.agents().table.putAgent(slot, agent);
+            hasAgentInTable = true;
+        } else {
+            mqtt = new MqttAdapter(this, mqttConnector, agent);
+            ownAgent = agent;
+        }
         return agent;
+    }
+
+    /** Returns the running agent, if there is one, for calls that change nothing. It is valid until another device runs. */
+    private @Nullable Agent readAgent() {
+        return hasAgentInTable ? context.agents().table.readAgent(slot, this) : ownAgent;
+    }
+
+    /** As {@link #readAgent}, for any calls. */
+    private @Nullable Agent updateAgent() {
+        return hasAgentInTable ? context.agents().table.updateAgent(slot, this) : ownAgent;
     }
 
     /** Keeps the truth current, turns a resident's override into an opt-out, and schedules the next wake-up. */
@@ -312,6 +346,7 @@ recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
             deadlineTick =
                     meter.getAppliance().findOverrideMillis(context.loop().getNowMillis() + MAX_TRUTH_STEP_MILLIS);
         }
+        Agent agent = readAgent();
         long deadlineMillis = agent == null ? Long.MAX_VALUE : agent.getNextDeadlineMillis();
         if (deadlineMillis != Long.MAX_VALUE) {
             deadlineTick = Math.min(deadlineTick, Math.ceilDiv(clock.toReferenceMicros(deadlineMillis), 1000));
@@ -326,7 +361,7 @@ recorder.startReconnect(stepMicros, readings.getUnacknowledgedCount());
         boolean isUp = !isDisconnected && !isInOutage && powerCutCount == 0;
         if (isUp != isLinkUp) {
             isLinkUp = isUp;
-context.network().setLinkState(slot, isUp);
+            context.network().setLinkState(slot, isUp);
             bootMicros = Long.MAX_VALUE;
             recorder.logEvent(isUp ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN);
             if (firmware != null) {

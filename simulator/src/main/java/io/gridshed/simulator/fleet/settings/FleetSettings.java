@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param feederSizeSigma the standard deviation of the logarithm of a feeder's size
  * @param devicesPerHomeMean the devices of a home share a feeder and a link
+ * @param releasedFirmwareFraction the share of the CoAP devices that run the agent of release 0.3.0, with its default settings
  * @param sessionCount the sessions of each device; 0 selects the agent's default
  * @param maxKeepaliveSeconds the limit of the adaptive keepalive interval; 0 selects the agent's default
  * @param traceFile the readings file that the {@code trace} load model replays
@@ -45,6 +46,7 @@ public record FleetSettings(
         double optedOutFraction,
         double permanentlyOfflineFraction,
         double mqttFraction,
+        double releasedFirmwareFraction,
         int sessionCount,
         @JsonProperty("max_keepalive_s") int maxKeepaliveSeconds,
         LoadModel loadModel,
@@ -75,6 +77,7 @@ public record FleetSettings(
         checkFraction("opted_out_fraction", optedOutFraction);
         checkFraction("permanently_offline_fraction", permanentlyOfflineFraction);
         checkFraction("mqtt_fraction", mqttFraction);
+        checkFraction("released_firmware_fraction", releasedFirmwareFraction);
         AgentSettings defaults = AgentSettings.DEFAULTS;
         sessionCount = sessionCount == 0 ? defaults.sessionCount() : sessionCount;
         checkRange("session_count", sessionCount, 1, 3);

@@ -1,17 +1,13 @@
 package io.gridshed.simulator.fleet.timer;
 
-import java.util.function.IntSupplier;
-
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.gridshed.registry.time.TimerWheel;
 import io.gridshed.server.node.ThreadPriorities;
 import io.gridshed.simulator.history.ReferenceClock;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
@@ -49,28 +45,26 @@ public final class EventLoop {
     private static final int NICE_INCREMENT = 3;
 
     /** The worker runs the work of several ticks together, up to these limits, so that its cache misses overlap. */
-private static final int MAX_BATCH_TICK_COUNT = 8;
+    private static final int MAX_BATCH_TICK_COUNT = 8;
 
-private static final int MIN_BATCH_SIZE = 128;
+    private static final int MIN_BATCH_SIZE = 128;
 
-private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
+    private final BlockingQueue<Call<?>> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Histogram lagMicros = new Histogram(2);
     private final TaskWheel tasks;
-    
-    private final int[] batchTickSizes = new int[MAX_BATCH_TICK_COUNT];
-private final Worker worker;
 
-    
+    private final int[] batchTickSizes = new int[MAX_BATCH_TICK_COUNT];
+    private final Worker worker;
 
     private long nowMicros = ReferenceClock.getMicros();
     private long nextTaskTick = nowMicros / 1000;
     private long nextTimerTick = nextTaskTick;
-    
-/** The first tick whose work the worker has collected and not finished, if there is one. */
-private long batchTick = Long.MAX_VALUE;
 
-private long timersRunMicros;
+    /** The first tick whose work the worker has collected and not finished, if there is one. */
+    private long batchTick = Long.MAX_VALUE;
+
+    private long timersRunMicros;
     private long inputDrainedMicros = nowMicros;
     private volatile long stopTick = Long.MAX_VALUE;
 
@@ -80,13 +74,13 @@ private long timersRunMicros;
         boolean pollInput();
 
         /** Collects the messages that are due in the next tick, and returns their number. */
-int collectMessages();
+        int collectMessages();
 
-/** Collects the timers of the next tick, and returns their number. */
-int collectTimers();
+        /** Collects the timers of the next tick, and returns their number. */
+        int collectTimers();
 
-/** Runs all that has been collected. */
-void runBatch();
+        /** Runs all that has been collected. */
+        void runBatch();
 
         /** Sends what the tasks have queued. */
         void flushOutput();
@@ -169,11 +163,11 @@ void runBatch();
     /** Schedules {@code task} at the tick nearest to {@code dueMicros}. */
     public void scheduleTask(long dueMicros, TaskWheel.Task task) {
         tasks.scheduleTask(toNearestTick(dueMicros), task);
-}
+    }
 
-public static long toNearestTick(long timeMicros) {
-return (timeMicros + 500) / 1000;
-}
+    public static long toNearestTick(long timeMicros) {
+        return (timeMicros + 500) / 1000;
+    }
 
     public void scheduleAction(long delayMicros, Runnable action) {
         scheduleTask(nowMicros + delayMicros, new TaskWheel.Task() {
@@ -193,7 +187,8 @@ return (timeMicros + 500) / 1000;
     /** Returns the longest time, in whole ticks, for which the present unit of work or any waiting one has been due. */
     public long getLagMicros() {
         // The counters advance before their tick runs.
-        long oldestTick = Math.min(Math.min(nextTaskTick, nextTimerTick) - 1, Math.min(batchTick, inputDrainedMicros / 1000));
+        long oldestTick =
+                Math.min(Math.min(nextTaskTick, nextTimerTick) - 1, Math.min(batchTick, inputDrainedMicros / 1000));
         return (getNowMillis() + 1 - oldestTick) * 1000;
     }
 
@@ -233,9 +228,9 @@ return (timeMicros + 500) / 1000;
         long turnEndMicros = nowMicros + MAX_TURN_MICROS;
         while (nextTaskTick <= dueTick && nowMicros < turnEndMicros) {
             runBatch(nextTaskTick, dueTick, () -> {
-nextTaskTick++;
-return tasks.runNextTick() + worker.collectMessages();
-});
+                nextTaskTick++;
+                return tasks.runNextTick() + worker.collectMessages();
+            });
         }
         worker.flushOutput();
         updateTime();
@@ -266,34 +261,34 @@ return tasks.runNextTick() + worker.collectMessages();
         return true;
     }
 
-    
-
     private void runTimers() {
         timersRunMicros = nowMicros;
         while (nextTimerTick <= getNowMillis() && nowMicros < timersRunMicros + MAX_TURN_MICROS) {
             runBatch(nextTimerTick, getNowMillis(), () -> {
-nextTimerTick++;
-return worker.collectTimers();
-});
+                nextTimerTick++;
+                return worker.collectTimers();
+            });
         }
     }
 
     /** @param startNextTick returns the amount of work in one more tick */
-private void runBatch(long firstTick, long lastDueTick, IntSupplier startNextTick) {
-batchTick = firstTick;
-int batchSize = 0;
-int tickCount = 0;
-do {
-batchTickSizes[tickCount] = startNextTick.getAsInt();
-batchSize += batchTickSizes[tickCount++];
-} while (firstTick + tickCount <= lastDueTick && tickCount < MAX_BATCH_TICK_COUNT && batchSize < MIN_BATCH_SIZE);
-worker.runBatch();
-batchTick = Long.MAX_VALUE;
-updateTime();
-for (int index = 0; index < tickCount; index++) {
-if (batchTickSizes[index] > 0) {
-lagMicros.recordValueWithCount(nowMicros - (firstTick + index) * 1000, batchTickSizes[index]);
-}
-}
-}
+    private void runBatch(long firstTick, long lastDueTick, IntSupplier startNextTick) {
+        batchTick = firstTick;
+        int batchSize = 0;
+        int tickCount = 0;
+        do {
+            batchTickSizes[tickCount] = startNextTick.getAsInt();
+            batchSize += batchTickSizes[tickCount++];
+        } while (firstTick + tickCount <= lastDueTick
+                && tickCount < MAX_BATCH_TICK_COUNT
+                && batchSize < MIN_BATCH_SIZE);
+        worker.runBatch();
+        batchTick = Long.MAX_VALUE;
+        updateTime();
+        for (int index = 0; index < tickCount; index++) {
+            if (batchTickSizes[index] > 0) {
+                lagMicros.recordValueWithCount(nowMicros - (firstTick + index) * 1000, batchTickSizes[index]);
+            }
+        }
+    }
 }

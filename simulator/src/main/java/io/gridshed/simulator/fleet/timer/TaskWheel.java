@@ -2,7 +2,6 @@ package io.gridshed.simulator.fleet.timer;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,21 +9,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskWheel {
     private static final int SLOT_COUNT = 1 << 14;
-    
 
     private final @Nullable Slot[] slots = new Slot[SLOT_COUNT];
-    
+
     private long nextTick;
-    
 
     private record Slot(List<Task> tasks) {}
 
     /** Is in at most one wheel at a time. */
     public abstract static class Task {
-        
-        private long dueTick;
 
-        
+        private long dueTick;
 
         protected abstract void run();
     }
@@ -54,7 +49,7 @@ public final class TaskWheel {
             return 0;
         }
         slots[index] = null;
-        
+
         int runCount = 0;
         for (Task task : slot.tasks()) {
             if (task.dueTick == tick) {

@@ -1,5 +1,7 @@
 package io.gridshed.simulator.fleet.link;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.gridshed.protocol.coap.Coap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DatagramWheelTest {
     private record Entry(long tick, int slot, int route, Object attachment, ByteBuffer bytes) {}
@@ -26,7 +27,12 @@ class DatagramWheelTest {
                 long dueTick = tick - 3 + random.nextInt(count == 1 ? 40_000 : 50);
                 byte[] bytes = new byte[random.nextInt(count == 2 ? Coap.MAX_DATAGRAM_LENGTH + 1 : 100)];
                 random.nextBytes(bytes);
-                var entry = new Entry(Math.max(tick, dueTick), expected.size(), random.nextInt(), count % 2 == 0 ? null : new Object(), ByteBuffer.wrap(bytes));
+                var entry = new Entry(
+                        Math.max(tick, dueTick),
+                        expected.size(),
+                        random.nextInt(),
+                        count % 2 == 0 ? null : new Object(),
+                        ByteBuffer.wrap(bytes));
                 wheel.addEntry(dueTick, entry.slot(), entry.route(), entry.attachment(), bytes, 0, bytes.length);
                 expected.add(entry);
             }
@@ -34,8 +40,13 @@ class DatagramWheelTest {
             assertThat(wheel.getDuePositions().size()).isEqualTo(dueCount);
             for (int position : wheel.getDuePositions()) {
                 int offset = wheel.getOffset(position);
-                collected.add(new Entry(tick, wheel.getSlot(position), wheel.getRoute(position), wheel.takeAttachment(position),
-                        ByteBuffer.wrap(Arrays.copyOfRange(wheel.getArray(), offset, offset + wheel.getLength(position)))));
+                collected.add(new Entry(
+                        tick,
+                        wheel.getSlot(position),
+                        wheel.getRoute(position),
+                        wheel.takeAttachment(position),
+                        ByteBuffer.wrap(
+                                Arrays.copyOfRange(wheel.getArray(), offset, offset + wheel.getLength(position)))));
             }
             wheel.releaseDueEntries();
         }

@@ -3,13 +3,8 @@ package io.gridshed.simulator.fleet.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
-import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.wire.ByteWriter;
-import io.gridshed.simulator.fleet.FleetFixtures;
-import io.gridshed.simulator.fleet.FleetOptions;
-import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.RouterMappings;
 import io.gridshed.simulator.fleet.link.SharedSockets;
@@ -17,11 +12,9 @@ import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
 import io.gridshed.simulator.fleet.timer.EventLoop;
-import io.gridshed.simulator.history.HistoryWriter;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +26,6 @@ class AccessNetworkTest {
     @CsvSource({"0, true", "1, false"})
     void refreshesARouterMappingOnlyWithADatagramThatIsNotLost(double loss, boolean expectsMapping) throws IOException {
         try (var sockets = new SharedSockets(1, List.of(HOST));
-                
                 var server = new DatagramSocket(0, InetAddress.ofLiteral(HOST))) {
             var node = new NodeAddress(HOST, server.getLocalPort(), server.getLocalPort(), server.getLocalPort());
             int endpointNumber = sockets.resolvePort(node, MessageKind.SYNC).number();
@@ -41,10 +33,9 @@ class AccessNetworkTest {
             long refreshMillis = 1000;
             int socketIndex = mappings.refreshMapping(0, endpointNumber, 1, refreshMillis);
             // The loop never starts, so it needs no worker.
-var network = new AccessNetwork(new EventLoop(null), sockets, mappings, new SimulatedDevice[1]);
-var link = new HomeLink(
+            var network = new AccessNetwork(new EventLoop(null), sockets, mappings, new SimulatedDevice[1]);
+            var link = new HomeLink(
                     1, 0, NetworkSettings.DEFAULT, new LinkClass("home", 1, loss, 0, Distribution.ofConstant(0), 0));
-            
 
             network.sendDatagram(0, link, node, MessageKind.SYNC, new ByteWriter(1).writeByte(0), null);
 
@@ -52,6 +43,4 @@ var link = new HomeLink(
                     .isEqualTo(expectsMapping);
         }
     }
-
-    
 }

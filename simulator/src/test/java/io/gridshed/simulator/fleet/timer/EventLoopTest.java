@@ -54,11 +54,11 @@ class EventLoopTest implements EventLoop.Worker {
 
     @Override
     public int collectMessages() {
-return 0;
-}
+        return 0;
+    }
 
-@Override
-public int collectTimers() {
+    @Override
+    public int collectTimers() {
         return 0;
     }
 
