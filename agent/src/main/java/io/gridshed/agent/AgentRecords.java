@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.session.DeviceSession;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,20 +15,17 @@ import org.jspecify.annotations.Nullable;
  * lists its fields for both directions.
  */
 final class AgentRecords {
-    /** Six cache lines. The last three hold one link each. */
-    static final int RECORD_LENGTH = 384;
+    /** A record's parts, which have room for three links. Plain arrays keep the transfer methods small enough to be inlined. */
+    private static final int WORDS_PER_AGENT = 80;
+
+    private static final int BYTES_PER_AGENT = 64;
 
     /** Those of three links and of a probe. */
-    static final int SESSIONS_PER_AGENT = 4;
+    private static final int SESSIONS_PER_AGENT = 4;
 
-    private static final int CACHE_LINE_LENGTH = 64;
-    private static final VarHandle CHAR_VIEW =
-            MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
-    private static final VarHandle INT_VIEW =
-            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final int WORDS_PER_CACHE_LINE = 16;
 
+    private final int[] words;
     private final byte[] bytes;
 
     // Objects of a single agent. Its record says which are present, so most of these elements are never read.
@@ -46,12 +40,14 @@ final class AgentRecords {
 
     private boolean isLoading;
     private int slot;
-    private int position;
+    private int wordPosition;
+    private int bytePosition;
     private int sessionPosition;
     private long originMillis;
 
     AgentRecords(int capacity) {
-        bytes = new byte[Math.multiplyExact(capacity, RECORD_LENGTH)];
+        words = new int[Math.multiplyExact(capacity, WORDS_PER_AGENT)];
+        bytes = new byte[capacity * BYTES_PER_AGENT];
         sessions = new DeviceSession[capacity * SESSIONS_PER_AGENT];
         states = new DesiredState[capacity];
         eventIds = new String[capacity];
@@ -60,20 +56,21 @@ final class AgentRecords {
     void transferAgent(int agentSlot, DeviceAgent agent, boolean loadsAgent) {
         isLoading = loadsAgent;
         slot = agentSlot;
-        position = slot * RECORD_LENGTH;
+        wordPosition = slot * WORDS_PER_AGENT;
+        bytePosition = slot * BYTES_PER_AGENT;
         sessionPosition = slot * SESSIONS_PER_AGENT;
         agent.transferState(this);
-        if (position > (slot + 1) * RECORD_LENGTH) {
-            throw new IllegalStateException("An agent's fields exceed RECORD_LENGTH=" + RECORD_LENGTH);
+        if (wordPosition > (slot + 1) * WORDS_PER_AGENT || bytePosition > (slot + 1) * BYTES_PER_AGENT) {
+            throw new IllegalStateException("An agent's fields exceed WORDS_PER_AGENT or BYTES_PER_AGENT");
         }
     }
 
     long prefetchRecord(int agentSlot) {
         long sum = sessions[agentSlot * SESSIONS_PER_AGENT] == null ? 0 : 1;
-        for (int offset = 0; offset < RECORD_LENGTH; offset += CACHE_LINE_LENGTH) {
-            sum += bytes[agentSlot * RECORD_LENGTH + offset];
+        for (int offset = 0; offset < WORDS_PER_AGENT; offset += WORDS_PER_CACHE_LINE) {
+            sum += words[agentSlot * WORDS_PER_AGENT + offset];
         }
-        return sum;
+        return sum + bytes[agentSlot * BYTES_PER_AGENT];
     }
 
     long prefetchSessions(int agentSlot) {
@@ -91,7 +88,7 @@ final class AgentRecords {
 
     /** @param value from 0 to 255 */
     int transferByte(int value) {
-        int offset = position++;
+        int offset = bytePosition++;
         if (isLoading) {
             return bytes[offset] & 0xFF;
         }
@@ -100,21 +97,17 @@ final class AgentRecords {
     }
 
     int transferInt(int value) {
-        int offset = advancePosition(Integer.BYTES);
+        int offset = wordPosition++;
         if (isLoading) {
-            return (int) INT_VIEW.get(bytes, offset);
+            return words[offset];
         }
-        INT_VIEW.set(bytes, offset, value);
+        words[offset] = value;
         return value;
     }
 
     long transferLong(long value) {
-        int offset = advancePosition(Long.BYTES);
-        if (isLoading) {
-            return (long) LONG_VIEW.get(bytes, offset);
-        }
-        LONG_VIEW.set(bytes, offset, value);
-        return value;
+        return (long) transferInt((int) (value >>> Integer.SIZE)) << Integer.SIZE
+                | Integer.toUnsignedLong(transferInt((int) value));
     }
 
     /** Transfers the time of the agent's last call. It must precede every {@link #transferNearTime}. */
@@ -125,14 +118,14 @@ final class AgentRecords {
 
     /** Keeps {@link Long#MAX_VALUE}, and any time within 24 days of the present. An earlier time becomes the earliest of those. */
     long transferNearTime(long millis) {
-        int offset = advancePosition(Integer.BYTES);
+        int offset = wordPosition++;
         if (isLoading) {
-            int difference = (int) INT_VIEW.get(bytes, offset);
+            int difference = words[offset];
             return difference == Integer.MAX_VALUE ? Long.MAX_VALUE : originMillis + difference;
         }
         long nearMillis =
                 Math.min(Math.max(millis, originMillis + Integer.MIN_VALUE), originMillis + Integer.MAX_VALUE);
-        INT_VIEW.set(bytes, offset, (int) (nearMillis - originMillis));
+        words[offset] = (int) (nearMillis - originMillis);
         return millis;
     }
 
@@ -140,13 +133,14 @@ final class AgentRecords {
     @SuppressWarnings({"unchecked", "ReferenceEquality"
     }) // The index was stored for the same field. Identity only spares a lookup.
     <T> @Nullable T transferOptionalShared(@Nullable T value) {
-        int offset = advancePosition(Character.BYTES);
-        Object stored = sharedValues[(char) CHAR_VIEW.get(bytes, offset)];
+        int offset = bytePosition;
+        bytePosition += Character.BYTES;
+        Object stored = sharedValues[(bytes[offset] & 0xFF) << Byte.SIZE | (bytes[offset + 1] & 0xFF)];
         if (isLoading) {
             return (T) stored;
         }
         if (stored != value) {
-            CHAR_VIEW.set(bytes, offset, value == null ? (char) 0 : findSharedIndex(value));
+            storeSharedIndex(offset, value == null ? 0 : findSharedIndex(value));
         }
         return value;
     }
@@ -176,7 +170,7 @@ final class AgentRecords {
     }
 
     private <T> @Nullable T transferRareObject(@Nullable T[] column, @Nullable T value) {
-        boolean wasPresent = bytes[position] != 0;
+        boolean wasPresent = bytes[bytePosition] != 0;
         boolean isPresent = transferBoolean(value != null);
         if (isLoading) {
             return isPresent ? column[slot] : null;
@@ -195,13 +189,12 @@ final class AgentRecords {
         }
     }
 
-    private int advancePosition(int length) {
-        int offset = position;
-        position = offset + length;
-        return offset;
+    private void storeSharedIndex(int offset, int index) {
+        bytes[offset] = (byte) (index >>> Byte.SIZE);
+        bytes[offset + 1] = (byte) index;
     }
 
-    private char findSharedIndex(Object value) {
+    private int findSharedIndex(Object value) {
         Integer index = sharedIndexes.get(value);
         if (index == null) {
             index = sharedValues.length;
@@ -213,6 +206,6 @@ final class AgentRecords {
             sharedValues = Arrays.copyOf(sharedValues, index + 1);
             sharedValues[index] = value;
         }
-        return (char) index.intValue();
+        return index;
     }
 }

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 /** Bugs that {@link BugInjectingClassLoader} writes into production methods, with the checker that must catch each. */
 public enum InjectedBug {
     NO_REVISION_CHECK_ON_ROUNDS(
-            Promise.P3, Patch.replaceBody("core.region.RoundApplier", "findRejection", "findNothing")),
-    NO_READ_BARRIER(Promise.P4, Patch.replaceBody("region.control.ControlLog", "startReadBarrier", "completeAtOnce")),
+            Promise.P3, Patch.replaceBody("cellstate.RoundApplier", "findRejection", "findNothing")),
+    NO_READ_BARRIER(Promise.P4, Patch.replaceBody("cell.control.ControlLog", "startReadBarrier", "completeAtOnce")),
     NO_RESTART_RULE(
             Promise.P2,
             new Patch(
@@ -47,7 +47,7 @@ public enum InjectedBug {
     NO_DEDUPLICATION_OF_READINGS(
             Promise.P7,
             new Patch(
-                    "core.readings.ReadingBlock",
+                    "settlement.readings.ReadingBlock",
                     "addReading",
                     code -> BuggyMethods.emitCall(
                                     code.aload(0).iload(1).iload(2).iload(3), "addEveryCopy")
@@ -57,12 +57,12 @@ public enum InjectedBug {
     ROUNDS_DEPEND_ON_CENTER(
             Promise.P9,
             new Patch(
-                    "core.dispatch.RoundSchedule",
+                    "dispatch.RoundSchedule",
                     "isRoundDue",
                     code -> BuggyMethods.emitCall(code.aload(0), "isNewRevision")
                             .ireturn())),
     EVENT_ACCEPTED_WITHOUT_QUOTE(
-            Promise.P10, Patch.replaceBody("center.reconciliation.RegionLink", "fetchQuote", "assumeCapacity"));
+            Promise.P10, Patch.replaceBody("center.reconciliation.CellLink", "fetchQuote", "assumeCapacity"));
 
     private static volatile InjectedBug activeBug;
 
@@ -74,9 +74,7 @@ public enum InjectedBug {
     /** Runs {@code prefix} before the body of a method while its bug is active. {@code className} omits io.gridshed. */
     record Patch(String className, String methodName, Consumer<CodeBuilder> prefix) {
         static final Patch ELIGIBILITY_UNCHECKED = new Patch(
-                "core.region.Eligibility",
-                "filterDevices",
-                code -> code.aload(1).areturn());
+                "cellstate.Eligibility", "filterDevices", code -> code.aload(1).areturn());
 
         /** @param replacementName a method of {@link BuggyMethods} without parameters */
         static Patch replaceBody(String className, String methodName, String replacementName) {
