@@ -70,6 +70,7 @@ class RpcAccessTest {
             Map.entry("RegionResultsService/ComputeSummedLoad", Set.of("center-1")),
             Map.entry("RegionResultsService/ComputePage", Set.of("north-1")),
             Map.entry("RegionResultsService/ListNewVersions", Set.of("center-1")),
+            Map.entry("RegionResultsService/ReadMeasuredRows", Set.of("center-1")),
             Map.entry("RegionRoundService", Set.of("north-1")),
             Map.entry("RelayService", Set.of("center-1")),
             Map.entry("UploadRelayService", Set.of("north-1")));

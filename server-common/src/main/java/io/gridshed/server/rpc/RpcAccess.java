@@ -42,6 +42,7 @@ final class RpcAccess {
                     .put("RegionResultsService/ListNewVersions", Caller.CENTER)
                     .putAll("RegionResultsService/ListVersions", Caller.CENTER, Caller.SAME_SITE)
                     .putAll("RegionResultsService/ReadPage", Caller.CENTER, Caller.SAME_SITE)
+                    .put("RegionResultsService/ReadMeasuredRows", Caller.CENTER)
                     .putAll("RegionResultsService/RequestVersion", Caller.CENTER, Caller.SAME_SITE)
                     .put("RegionRoundService/DeriveRound", Caller.SAME_SITE)
                     .put("RelayService/RelayCall", Caller.SAME_SITE)
