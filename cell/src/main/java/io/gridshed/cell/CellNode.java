@@ -136,6 +136,6 @@ public final class CellNode {
         closer.register(
                 TopologyFollower.startFollower(context, () -> state.getHeader().getTopology(), logs)::close);
         return new RunningNode.OperatorApi(
-                routes, logs, control.getAuditRecorder(), new CellRevocations(state, context.channels()));
+                routes, logs, control.getAuditRecorder(), new CellRevocations(state, context.channels()), digests);
     }
 }

@@ -39,6 +39,7 @@ import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.log.TopologyFollower;
+import io.gridshed.server.node.DeviceHandover;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeMetrics;
@@ -165,7 +166,7 @@ public final class CenterNode {
         stateMachine.setTopologyListener(adoptTopology);
         adoptTopology.run();
         return new RunningNode.OperatorApi(
-                routes, logs, services.audit()::recordAction, services.tokens()::isTokenRevoked);
+                routes, logs, services.audit()::recordAction, services.tokens()::isTokenRevoked, DeviceHandover.NONE);
     }
 
     private static void registerMetrics(NodeContext context, RegionService regions) {

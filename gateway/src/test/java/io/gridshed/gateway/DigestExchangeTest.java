@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestOutput;
-import io.gridshed.gateway.digest.DigestPeers;
+import io.gridshed.gateway.digest.Subscription;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
@@ -150,7 +150,7 @@ class DigestExchangeTest {
     }
 
     private void openStream(int senderIndex, int receiverIndex) {
-        DigestPeers.Subscription subscription = nodes[receiverIndex].getPeers().addSubscription(senderIndex);
+        Subscription subscription = nodes[receiverIndex].getPeers().addSubscription(senderIndex);
         var _ = nodes[senderIndex].getPeers().addSubscriber(receiverIndex, new DigestOutput() {
             @Override
             public boolean isReady() {

@@ -111,8 +111,8 @@ public final class CellQueryExecutor implements QueryExecutor {
         return Integer.bitCount(exchange.getPeers().findSynchronizedNodes(0)) >= getMajorityCount();
     }
 
-    ObservationAnswer answerLocally(ObservationQuery query, NodeRanks ranks, int nodeMask) {
-        return reader.answerQuery(query, ranks.getLocalPartition(nodeMask));
+    ObservationAnswer answerLocally(ObservationQuery query, DigestPeers peers, int nodeMask) {
+        return reader.answerQuery(query, peers.getLocalPartition(nodeMask));
     }
 
     private int getMajorityCount() {
@@ -259,7 +259,7 @@ public final class CellQueryExecutor implements QueryExecutor {
                 if (localQuery != null) {
                     answersByNodeIndex.put(
                             ranks.getLocalNodeIndex(),
-                            CompletableFuture.completedFuture(answerLocally(localQuery, ranks, nodeMask)));
+                            CompletableFuture.completedFuture(answerLocally(localQuery, peers, nodeMask)));
                 }
             }
 

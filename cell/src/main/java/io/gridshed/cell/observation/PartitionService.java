@@ -10,6 +10,7 @@ import io.gridshed.proto.observation.ObservationAnswer;
 import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -34,17 +35,16 @@ final class PartitionService extends PartitionServiceGrpc.PartitionServiceImplBa
     @Override
     public void queryPartition(QueryPartitionRequest request, StreamObserver<ObservationAnswer> observer) {
         RpcResponses.sendResponse(observer, () -> {
-            DigestPeers peers = exchange.getPeers();
-            NodeRanks ranks = peers.getRanks();
-            int nodeMask = ranks.toNodeMask(request.getNodeHashesList());
+            List<Integer> nodeHashes = request.getNodeHashesList();
+            NodeRanks ranks = exchange.getRanks();
             // With another set of nodes than the caller's, this partition could overlap the others.
-            if (Integer.bitCount(nodeMask) != request.getNodeHashesCount()
-                    || !NodeRanks.containsNode(nodeMask, ranks.getLocalNodeIndex())) {
-                throw Status.FAILED_PRECONDITION
-                        .withDescription(
-                                "node_hashes=" + request.getNodeHashesList() + " do not match this node's node list")
-                        .asRuntimeException();
-            }
+            DigestPeers peers = exchange.getPeers()
+                    .findPeersWithNodes(nodeHashes)
+                    .filter(_ -> nodeHashes.contains(ranks.getNodeHash(ranks.getLocalNodeIndex())))
+                    .orElseThrow(() -> Status.FAILED_PRECONDITION
+                            .withDescription("node_hashes=" + nodeHashes + " do not match this node's node list")
+                            .asRuntimeException());
+            int nodeMask = peers.getRanks().toNodeMask(nodeHashes);
             if (!peers.hasRecentCopies(nodeMask)) {
                 throw Status.UNAVAILABLE
                         .withDescription("This node lacks observations of node_hashes=" + request.getNodeHashesList())
@@ -53,7 +53,7 @@ final class PartitionService extends PartitionServiceGrpc.PartitionServiceImplBa
             if (state.getAppliedIndex() < request.getQuery().getLogIndex()) {
                 startReadBarrier.get().join();
             }
-            return executor.answerLocally(request.getQuery(), ranks, nodeMask);
+            return executor.answerLocally(request.getQuery(), peers, nodeMask);
         });
     }
 }

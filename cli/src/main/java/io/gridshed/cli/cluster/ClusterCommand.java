@@ -10,9 +10,11 @@ import picocli.CommandLine.Command;
             InitCommand.class,
             UpCommand.class,
             StatusCommand.class,
+            RestartCommand.class,
             DownCommand.class,
             BundleCommand.class,
             AddNodeCommand.class,
+            RemoveNodeCommand.class,
             ApplyCommand.class,
             UpgradeCommand.class,
             TopologyCommand.class

@@ -7,6 +7,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -27,16 +28,18 @@ final class DownCommand implements Callable<Integer> {
     private NodeSelection selection;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = directory.readConfig();
         var processes = new NodeProcesses(directory, config.nodes().size());
-        List<String> runningNodeIds = Stream.concat(
+        Stream<String> selectedIds = selection.isWholeCluster()
+                ? processes.listStartedIds().stream()
+                : Stream.concat(
                         selection.selectNodes(config).stream().map(NodeConfig::id),
                         selection.selectConnectorProcesses(config).keySet().stream()
-                                .map(ConnectorProcessConfig::id))
-                .filter(id -> processes.findProcess(id).isPresent())
-                .toList();
+                                .map(ConnectorProcessConfig::id));
+        List<String> runningNodeIds =
+                selectedIds.filter(id -> processes.findProcess(id).isPresent()).toList();
         processes.stopNodes(runningNodeIds);
         command.commandLine().getOut().println("Stopped " + runningNodeIds.size() + " nodes");
         return ExitStatus.SUCCESS;

@@ -39,7 +39,11 @@ final class NodeSelection {
         return Maps.filterKeys(names, process -> isSelected(process.id(), process.region()));
     }
 
+    boolean isWholeCluster() {
+        return nodeIds.isEmpty() && sites.isEmpty();
+    }
+
     private boolean isSelected(String id, String site) {
-        return (nodeIds.isEmpty() && sites.isEmpty()) || nodeIds.contains(id) || sites.contains(site);
+        return isWholeCluster() || nodeIds.contains(id) || sites.contains(site);
     }
 }

@@ -7,6 +7,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.gateway.udp.StartupListener;
+import io.gridshed.server.RunningNode;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,9 +44,10 @@ public final class ServerCommand implements Callable<Integer> {
         // The device port is bound first, so that the requests that arrive during the start can be answered.
         StartupListener listener = nodeConfig.isCenter() ? null : StartupListener.startListening(config, nodeConfig);
         NodeContext context = NodeContext.openContext(directory, nodeId);
-        AutoCloseable node = listener == null ? CenterNode.startNode(context) : CellNode.startNode(context, listener);
+        RunningNode node = listener == null ? CenterNode.startNode(context) : CellNode.startNode(context, listener);
         return server.runUntilStopped(
                 node,
+                node.getExitReason(),
                 context.metrics(),
                 "node=" + nodeId + " operator_api=" + context.node().getOperatorUri());
     }

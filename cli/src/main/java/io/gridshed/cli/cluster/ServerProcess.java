@@ -3,18 +3,23 @@ package io.gridshed.cli.cluster;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.server.RunningNode.ExitReason;
 import io.gridshed.server.node.FatalErrors;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** How a node or a connector runs in the foreground, as a picocli mixin. */
 public final class ServerProcess {
+    /** {@code EX_TEMPFAIL} of sysexits.h. Some supervisors restart no process that has exited with 0. */
+    private static final int RESTART_EXIT_STATUS = 75;
+
     /** Ratis waits for its event loops to be idle, which took up to 20 s while peers kept sending. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -31,15 +36,23 @@ public final class ServerProcess {
         }
     }
 
-    /** Blocks until the process is asked to stop, and then closes {@code server}. */
-    public int runUntilStopped(AutoCloseable server, MeterRegistry metrics, String description)
-            throws InterruptedException {
+    /** Blocks until a signal or {@code exitReason} stops the process, whose exit then closes {@code server}. */
+    public int runUntilStopped(
+            AutoCloseable server, CompletableFuture<ExitReason> exitReason, MeterRegistry metrics, String description) {
         ProcessMetrics.registerMetrics(metrics);
         Logger logger = LoggerFactory.getLogger(ServerProcess.class);
         logger.info("Started {}", description);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, logger), "shutdown"));
-        Thread.currentThread().join();
-        return ExitStatus.SUCCESS;
+        return switch (exitReason.join()) {
+            case RESTART -> {
+                logger.info("Exiting for a restart");
+                yield RESTART_EXIT_STATUS;
+            }
+            case REMOVAL -> {
+                logger.info("Exiting, because the topology no longer lists this process");
+                yield ExitStatus.INVALID_INPUT;
+            }
+        };
     }
 
     /** Stopping early is safe: everything acknowledged is on disk, and every start recovers as after a crash. */

@@ -132,7 +132,7 @@ final class StatusCommand implements Callable<Integer> {
         }
         String role =
                 ClusterMonitor.getSiteLog(answer).isLeader() ? "leader" : node.isVoter() ? "follower" : "non_voter";
-        String state = answer.isReady() ? READY : "not_ready";
+        String state = answer.isReady() ? READY : answer.isDraining() ? "draining" : "not_ready";
         return new NodeStatus(
                 node.id(), node.site(), node.zone(), state, role, processId, node.getOperatorUri(), tolerance);
     }

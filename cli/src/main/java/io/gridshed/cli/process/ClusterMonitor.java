@@ -190,7 +190,13 @@ public final class ClusterMonitor implements AutoCloseable {
 
     private static NodeInfo describeStartingNode(NodeConfig node) {
         var log = new NodeInfo.Log(/* isReady= */ false, /* isLeader= */ false, /* leaderId= */ null, 0, 0);
-        return new NodeInfo(node.id(), node.site(), /* isReady= */ false, Map.of(getSiteLogName(node.site()), log));
+        return new NodeInfo(
+                node.id(),
+                node.site(),
+                /* isReady= */ false,
+                /* isDraining= */ false,
+                /* startedAt= */ null,
+                Map.of(getSiteLogName(node.site()), log));
     }
 
     private static String getSiteLogName(String site) {

@@ -1,5 +1,6 @@
 package io.gridshed.cli.process;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
@@ -49,8 +50,12 @@ public final class NodeProcesses {
     public void startNode(String nodeId, boolean isSupervised, List<String> extraJavaOptions) throws IOException {
         Files.createDirectories(directory.resolvePath("logs"));
         Files.createDirectories(directory.resolvePath("run"));
-        List<String> command = new ArrayList<>(
-                List.of("bash", extractResource(nodeId, "run-server.sh").toString()));
+        List<String> command = new ArrayList<>();
+        if (!isSupervised) {
+            // The node shares the caller's terminal, whose Ctrl-C or hangup would stop it too.
+            command.addAll(List.of("bash", "-c", "trap '' INT HUP && exec \"$@\"", "bash"));
+        }
+        command.addAll(List.of("bash", extractResource(nodeId, "run-server.sh").toString()));
         command.addAll(MachineShare.createForThisMachine(nodeCount)
                 .getJavaOptions(extractResource(nodeId, "compiler-directives.json")));
         command.addAll(extraJavaOptions);
@@ -114,6 +119,17 @@ public final class NodeProcesses {
     public void killNodes(Collection<String> nodeIds) {
         findProcesses(nodeIds).forEach(ProcessHandle::destroyForcibly);
         waitForExit(nodeIds);
+    }
+
+    /** Returns the identifiers of all processes that were ever started here, also those that the cluster has removed. */
+    public List<String> listStartedIds() throws IOException {
+        Path runDirectory = directory.resolvePath("run");
+        return Files.exists(runDirectory)
+                ? MoreFiles.listFiles(runDirectory).stream()
+                        .filter(file -> MoreFiles.getFileExtension(file).equals("pid"))
+                        .map(MoreFiles::getNameWithoutExtension)
+                        .toList()
+                : List.of();
     }
 
     public Path getLogFile(String nodeId) {

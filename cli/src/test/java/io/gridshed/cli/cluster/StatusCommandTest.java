@@ -23,7 +23,7 @@ class StatusCommandTest {
 
     private static boolean isReportedReady(Duration timeout, Boolean... readinessValues) {
         Iterator<Map<String, NodeInfo>> answers = Stream.of(readinessValues)
-                .map(isReady -> Map.of("north-1", new NodeInfo("north-1", "north", isReady, Map.of())))
+                .map(isReady -> Map.of("north-1", new NodeInfo("north-1", "north", isReady, false, null, Map.of())))
                 .iterator();
         return StatusCommand.awaitReadyNodes(answers::next, 1, timeout).values().stream()
                 .anyMatch(NodeInfo::isReady);

@@ -1,25 +1,29 @@
 package io.gridshed.gateway.digest;
 
 import io.gridshed.dispatch.observation.NodeRanks;
+import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.protocol.message.NodeList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The node list of each device while certain nodes are down. A device keeps sessions with the two nodes of its list that it
+ * The node list of each device while certain nodes are down or draining. A device keeps sessions with the two nodes of its list that it
  * ranks highest, so the list selects them on any firmware: both are live, and in different zones. Immutable.
  */
 public final class DeviceNodeLists {
     private final NodeRanks ranks;
-    private final int liveMask;
+    private final int listedMask;
+    private final int refillingMask;
     private final boolean isUniform;
 
     /** By node index: that node, and the live nodes that can be its standby. */
     private final List<NodeList> listsByPrimary;
 
-    DeviceNodeLists(NodeRanks ranks, int liveMask) {
+    /** @param refillingMask the listed nodes that have recently begun to serve, and so lack their devices */
+    DeviceNodeLists(NodeRanks ranks, int listedMask, int refillingMask) {
+        this.refillingMask = refillingMask;
         this.ranks = ranks;
-        this.liveMask = liveMask;
+        this.listedMask = listedMask;
         listsByPrimary = IntStream.range(0, ranks.getNodeCount())
                 .mapToObj(this::createList)
                 .toList();
@@ -32,18 +36,55 @@ public final class DeviceNodeLists {
             return ranks.getNodeList();
         }
         int replicaMask = ranks.getReplicaMask(deviceIndex);
-        return Integer.bitCount(replicaMask) <= NodeRanks.REPLICA_COUNT && (replicaMask & ~liveMask) == 0
+        return Integer.bitCount(replicaMask) <= NodeRanks.REPLICA_COUNT && (replicaMask & ~listedMask) == 0
                 ? ranks.getNodeList()
-                : listsByPrimary.get(ranks.findBestNode(deviceIndex, liveMask));
+                : listsByPrimary.get(ranks.findBestNode(deviceIndex, listedMask));
     }
 
-    int getLiveMask() {
-        return liveMask;
+    public boolean isLocalNodeListed() {
+        return NodeRanks.containsNode(listedMask, ranks.getLocalNodeIndex());
+    }
+
+    public int getListedNodeCount() {
+        return Integer.bitCount(listedMask);
+    }
+
+    public boolean isRefilling() {
+        return refillingMask != 0;
+    }
+
+    /**
+     * Returns whether a device, of which this node is the primary, should use a refilling node in another role than it does.
+     *
+     * @param standbyIndex its other node, or {@link DeviceObservations#NO_NODE} if that is unknown
+     */
+    public boolean needsRefill(int deviceIndex, int standbyIndex) {
+        if ((ranks.getReplicaMask(deviceIndex) & refillingMask) == 0) {
+            return false;
+        }
+        int primaryIndex = ranks.findBestNode(deviceIndex, listedMask);
+        if (primaryIndex != ranks.getLocalNodeIndex()) {
+            return NodeRanks.containsNode(refillingMask, primaryIndex);
+        }
+        int expectedIndex = ranks.findBestNode(deviceIndex, findStandbyNodes(primaryIndex));
+        return standbyIndex != DeviceObservations.NO_NODE
+                && standbyIndex != expectedIndex
+                && NodeRanks.containsNode(refillingMask, expectedIndex);
+    }
+
+    boolean hasMasks(int otherListedMask, int otherRefillingMask) {
+        return listedMask == otherListedMask && refillingMask == otherRefillingMask;
+    }
+
+    /** Returns the listed nodes of other zones or, if there are none, the other listed nodes. A sole node is its own standby. */
+    private int findStandbyNodes(int primaryIndex) {
+        int otherZonesMask = listedMask & ~ranks.getZoneMask(primaryIndex);
+        int otherNodesMask = listedMask & ~(1 << primaryIndex);
+        return otherZonesMask != 0 ? otherZonesMask : otherNodesMask != 0 ? otherNodesMask : listedMask;
     }
 
     private NodeList createList(int primaryIndex) {
-        int otherZonesMask = liveMask & ~ranks.getZoneMask(primaryIndex);
-        int nodeMask = (1 << primaryIndex) | (otherZonesMask == 0 ? liveMask : otherZonesMask);
+        int nodeMask = (1 << primaryIndex) | findStandbyNodes(primaryIndex);
         return new NodeList(IntStream.of(NodeRanks.listNodeIndexes(nodeMask))
                 .mapToObj(ranks.getNodeList().getNodes()::get)
                 .toList());

@@ -10,6 +10,7 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.time.TimeSource;
+import io.gridshed.server.node.DeviceHandover;
 import io.gridshed.server.node.NodeContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes what this node hears from a device to the nodes that need it: the device's replicas, and its other serving node.
@@ -24,7 +26,7 @@ import java.util.Map;
  *
  * <p>It has no sockets or threads. One thread at a time calls {@link #sendDigests}; the other methods are thread-safe.
  */
-public final class DigestExchange {
+public final class DigestExchange implements DeviceHandover {
     /** The longest pause between two calls of {@link #sendDigests}. */
     public static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -39,17 +41,22 @@ public final class DigestExchange {
     private final DeviceObservations observations;
     private final TimeSource timeSource;
     private volatile DigestPeers peers;
+
+    /** Null unless this node is draining. */
+    private volatile @Nullable DrainMeter drainMeter;
+
     private volatile long urgencyStartNanos;
     private volatile long urgencyEndNanos;
     private volatile Runnable urgencyListener = () -> {};
 
+    private final Object sendLock = new Object();
     private final Object pendingLock = new Object();
     private final IntArrayList heardDevices = new IntArrayList();
 
     public DigestExchange(NodeRanks ranks, TimeSource timeSource) {
         this.timeSource = timeSource;
         observations = new DeviceObservations(deviceIndex -> getRanks().isLocalReplica(deviceIndex));
-        peers = new DigestPeers(ranks, observations, timeSource, () -> urgencyListener.run());
+        peers = new DigestPeers(ranks, this, timeSource);
         urgencyStartNanos = timeSource.getMonotonicNanos();
         urgencyEndNanos = urgencyStartNanos;
     }
@@ -58,11 +65,14 @@ public final class DigestExchange {
         return new DigestExchange(createRanks(context.config(), context.node(), registry), context.timeSource());
     }
 
-    /** Starts again with the cell's nodes in {@code config}. The observations stay, and all streams must be replaced. */
+    /** Adopts the cell's nodes in {@code config}. The observations stay, and so do the streams of the nodes that stay. */
     void replaceNodes(ClusterConfig config, NodeConfig localNode) {
         NodeRanks ranks = createRanks(config, localNode, getRanks().getRegistry());
         ranks.rankNewDevices();
-        peers = peers.createSuccessor(ranks);
+        synchronized (sendLock) {
+            peers = peers.createSuccessor(ranks);
+        }
+        requestUrgentDigest();
     }
 
     /** Returns the state of the present node list. Node indexes and masks are valid only with the same instance. */
@@ -124,9 +134,39 @@ public final class DigestExchange {
         }
         // In index order, every table is read sequentially.
         IntArrays.radixSort(deviceIndexes);
-        if (peers.sendDigests(deviceIndexes) || timeSource.getMonotonicNanos() - urgencyEndNanos < 0) {
-            urgencyListener.run();
+        DrainMeter meter = drainMeter;
+        if (meter != null) {
+            meter.addMessages(deviceIndexes.length, timeSource.getMonotonicNanos());
         }
+        synchronized (sendLock) {
+            if (peers.sendDigests(deviceIndexes) || timeSource.getMonotonicNanos() - urgencyEndNanos < 0) {
+                urgencyListener.run();
+            }
+        }
+    }
+
+    @Override
+    public void setDraining(boolean isDraining) {
+        if (isDraining != isDraining()) {
+            drainMeter = isDraining ? new DrainMeter(timeSource.getMonotonicNanos()) : null;
+            requestUrgentDigest();
+        }
+    }
+
+    @Override
+    public boolean isDrained() {
+        DrainMeter meter = drainMeter;
+        return meter != null
+                && (getRanks().getNodeCount() == 1 || meter.isDrained())
+                && peers.areLiveNodesSynchronized();
+    }
+
+    boolean isDraining() {
+        return drainMeter != null;
+    }
+
+    void requestUrgentDigest() {
+        urgencyListener.run();
     }
 
     /** Sends digests at the urgent interval for a while, so that standbys can tell a failed primary from an idle one. */

@@ -4,76 +4,101 @@ import com.google.common.primitives.Ints;
 import io.gridshed.dispatch.observation.DeviceObservations;
 import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.dispatch.observation.ObservationCodec;
-import io.gridshed.gateway.proto.Digest;
+import io.gridshed.dispatch.observation.Partition;
 import io.gridshed.registry.time.TimeSource;
+import io.gridshed.gateway.proto.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The digest streams of one node list, and which of its nodes hold each other's observations. One thread at a time calls
+ * The digest streams as seen with one node list, and which of its nodes hold each other's observations. One thread at a time calls
  * {@link #sendDigests}; the other methods are thread-safe.
  */
 public final class DigestPeers {
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration COPY_LIFETIME = SILENCE_TIMEOUT.multipliedBy(2);
+    private static final Duration COPY_LIFETIME = Subscription.SILENCE_TIMEOUT.multipliedBy(2);
 
-    /** A peer leaves the devices' node lists after this long without a digest. It outlasts a restart. */
-    private static final Duration UNLISTING_DELAY = Duration.ofSeconds(30);
-
-    /** A peer whose stream has resumed may have restarted. Its devices open new sessions within two keepalive intervals. */
-    private static final Duration SESSION_RECOVERY_DURATION = Duration.ofSeconds(50);
+    /** After this long, a new replica of a device has heard it, unless the device is silent. */
+    private static final Duration PREDECESSOR_LIFETIME = Duration.ofMinutes(1);
 
     private final NodeRanks ranks;
+    private final DigestExchange exchange;
     private final DeviceObservations observations;
     private final TimeSource timeSource;
-    private final Runnable urgencyListener;
     private final int localMask;
-    private final AtomicReferenceArray<@Nullable Subscriber> subscribers;
-    private final AtomicReferenceArray<@Nullable Subscription> subscriptions;
-    private final AtomicLongArray copyExpiryNanos;
+    private final long creationNanos;
+
+    /** By node index. That of this node has no streams. */
+    private final List<Peer> peers;
+
     private final List<ServingPair> servingPairs = new ArrayList<>();
+    private volatile @Nullable DigestPeers predecessor;
     private volatile DeviceNodeLists deviceNodeLists;
     private volatile long catchUpEndNanos;
+    private int servingMask;
 
     /** Two nodes that serve a device without being its replicas, and so do not know of each other. */
     private record ServingPair(int deviceIndex, int firstNodeIndex, int secondNodeIndex) {}
 
-    DigestPeers(NodeRanks ranks, DeviceObservations observations, TimeSource timeSource, Runnable urgencyListener) {
-        this.ranks = ranks;
-        this.observations = observations;
-        this.timeSource = timeSource;
-        this.urgencyListener = urgencyListener;
-        localMask = 1 << ranks.getLocalNodeIndex();
-        deviceNodeLists = new DeviceNodeLists(ranks, ranks.getAllNodesMask());
-        subscribers = new AtomicReferenceArray<>(ranks.getNodeCount());
-        subscriptions = new AtomicReferenceArray<>(ranks.getNodeCount());
-        long nowNanos = timeSource.getMonotonicNanos();
-        copyExpiryNanos = new AtomicLongArray(
-                LongStream.generate(() -> nowNanos).limit(ranks.getNodeCount()).toArray());
-        catchUpEndNanos = nowNanos + COPY_LIFETIME.toNanos();
+    DigestPeers(NodeRanks ranks, DigestExchange exchange, TimeSource timeSource) {
+        this(ranks, exchange, timeSource, _ -> new Peer(timeSource.getMonotonicNanos() - COPY_LIFETIME.toNanos()));
     }
 
-    /** Returns the state for other nodes, in which no copy is recent. Devices learn of an added node once it sends digests. */
+    private DigestPeers(
+            NodeRanks ranks, DigestExchange exchange, TimeSource timeSource, IntFunction<Peer> getPeerByIndex) {
+        this.ranks = ranks;
+        this.exchange = exchange;
+        observations = exchange.getObservations();
+        this.timeSource = timeSource;
+        localMask = 1 << ranks.getLocalNodeIndex();
+        peers = IntStream.range(0, ranks.getNodeCount())
+                .mapToObj(getPeerByIndex)
+                .toList();
+        deviceNodeLists = new DeviceNodeLists(ranks, ranks.getAllNodesMask(), 0);
+        creationNanos = timeSource.getMonotonicNanos();
+        catchUpEndNanos = creationNanos + COPY_LIFETIME.toNanos();
+    }
+
+    /**
+     * Returns the state for other nodes. Those that stay keep their streams, so queries go on without a gap. Devices learn
+     * of an added node once it sends digests.
+     */
     DigestPeers createSuccessor(NodeRanks newRanks) {
-        var successor = new DigestPeers(newRanks, observations, timeSource, urgencyListener);
-        long nowNanos = timeSource.getMonotonicNanos();
-        for (int nodeIndex = 0; nodeIndex < newRanks.getNodeCount(); nodeIndex++) {
+        var successor = new DigestPeers(newRanks, exchange, timeSource, nodeIndex -> {
             int previousIndex = ranks.findNodeIndex(newRanks.getNodeHash(nodeIndex));
-            long expiredNanos = previousIndex == DeviceObservations.NO_NODE
-                    ? UNLISTING_DELAY.toNanos()
-                    : Math.max(0, nowNanos - copyExpiryNanos.get(previousIndex));
-            successor.copyExpiryNanos.set(nodeIndex, nowNanos - expiredNanos);
-        }
+            return previousIndex == DeviceObservations.NO_NODE
+                    ? new Peer(timeSource.getMonotonicNanos() - Peer.UNLISTING_DELAY.toNanos())
+                    : peers.get(previousIndex);
+        });
+        predecessor = null;
+        successor.predecessor = this;
+        successor.catchUpEndNanos = catchUpEndNanos;
+        successor.servingMask = newRanks.toNodeMask(ranks.listNodeHashes(servingMask));
         successor.updateDeviceNodeLists();
         return successor;
+    }
+
+    /** Returns the state whose node list has all of {@code nodeHashes}. Nodes adopt a new list about a second apart. */
+    public Optional<DigestPeers> findPeersWithNodes(List<Integer> nodeHashes) {
+        return Stream.concat(Stream.of(this), Stream.ofNullable(predecessor))
+                .filter(candidate -> Integer.bitCount(candidate.ranks.toNodeMask(nodeHashes)) == nodeHashes.size())
+                .findFirst();
+    }
+
+    /** Like {@link NodeRanks#getLocalPartition}. A node that has just become a replica of a device may not know it yet. */
+    public Partition getLocalPartition(int nodeMask) {
+        Partition partition = ranks.getLocalPartition(nodeMask);
+        DigestPeers previous = predecessor;
+        return previous == null
+                ? partition
+                : new Partition(partition.findDevices(), partition.isReplica().and(previous.ranks::isLocalReplica));
     }
 
     public NodeRanks getRanks() {
@@ -86,23 +111,32 @@ public final class DigestPeers {
 
     /** Starts a stream to a peer, in place of its previous one. Returns what ends the stream. */
     public Runnable addSubscriber(int nodeIndex, DigestOutput output) {
-        var subscriber = new Subscriber(nodeIndex, output, ranks, observations);
-        subscribers.set(nodeIndex, subscriber);
-        urgencyListener.run();
-        return () -> subscribers.compareAndSet(nodeIndex, subscriber, null);
+        var subscriber = new Subscriber(ranks.getNodeHash(nodeIndex), output, observations);
+        Peer peer = peers.get(nodeIndex);
+        peer.subscriber.set(subscriber);
+        exchange.requestUrgentDigest();
+        return () -> peer.subscriber.compareAndSet(subscriber, null);
     }
 
     /** Returns the receiver of a new stream from a peer, which replaces the previous one. */
     public Subscription addSubscription(int nodeIndex) {
-        Subscription previous = subscriptions.get(nodeIndex);
-        var subscription =
-                new Subscription(nodeIndex, previous != null && (previous.isResumed || previous.synchronizedMask != 0));
-        subscriptions.set(nodeIndex, subscription);
+        Peer peer = peers.get(nodeIndex);
+        Subscription previous = peer.subscription;
+        var subscription = new Subscription(
+                exchange,
+                timeSource,
+                peer,
+                ranks.getNodeHash(nodeIndex),
+                previous != null && (previous.isResumed || !previous.synchronizedHashes.isEmpty()));
+        peer.subscription = subscription;
         return subscription;
     }
 
     /** Sends each subscriber a digest with its share of the heard devices. Returns whether a stream filled up. */
     boolean sendDigests(int[] deviceIndexes) {
+        if (timeSource.getMonotonicNanos() - creationNanos > PREDECESSOR_LIFETIME.toNanos()) {
+            predecessor = null;
+        }
         updateDeviceNodeLists();
         List<ServingPair> pairs;
         synchronized (servingPairs) {
@@ -119,9 +153,9 @@ public final class DigestPeers {
         }
         int synchronizedMask = findSourceNodes();
         boolean hasMoreRows = false;
-        for (int nodeIndex = 0; nodeIndex < subscribers.length(); nodeIndex++) {
-            Subscriber subscriber = subscribers.get(nodeIndex);
-            hasMoreRows |= subscriber != null && subscriber.sendDigests(synchronizedMask);
+        for (Peer peer : peers) {
+            Subscriber subscriber = peer.subscriber.get();
+            hasMoreRows |= subscriber != null && subscriber.sendDigests(ranks, synchronizedMask, exchange.isDraining());
         }
         return hasMoreRows;
     }
@@ -129,12 +163,12 @@ public final class DigestPeers {
     /** The index may be of an earlier node list until the device's next message, which only delays or repeats a push. */
     private int getServingPeer(int deviceIndex) {
         int nodeIndex = observations.getServingPeer(deviceIndex);
-        return nodeIndex < subscriptions.length() ? nodeIndex : DeviceObservations.NO_NODE;
+        return nodeIndex < peers.size() ? nodeIndex : DeviceObservations.NO_NODE;
     }
 
     int getOtherNodeSilenceMillis(int deviceIndex, long urgencyStartNanos) {
         int nodeIndex = getServingPeer(deviceIndex);
-        Subscription subscription = nodeIndex == DeviceObservations.NO_NODE ? null : subscriptions.get(nodeIndex);
+        Subscription subscription = nodeIndex == DeviceObservations.NO_NODE ? null : peers.get(nodeIndex).subscription;
         long nowNanos = timeSource.getMonotonicNanos();
         return subscription == null || !subscription.isLiveAt(nowNanos) || subscription.mayLackSessions(nowNanos)
                 ? Integer.MAX_VALUE
@@ -148,7 +182,7 @@ public final class DigestPeers {
     public boolean hasRecentCopies(int nodeMask) {
         long nowNanos = timeSource.getMonotonicNanos();
         return IntStream.of(NodeRanks.listNodeIndexes(nodeMask & ~localMask))
-                .allMatch(nodeIndex -> nowNanos - copyExpiryNanos.get(nodeIndex) < 0);
+                .allMatch(nodeIndex -> nowNanos - peers.get(nodeIndex).copyNanos < COPY_LIFETIME.toNanos());
     }
 
     /**
@@ -161,8 +195,8 @@ public final class DigestPeers {
         int nodeMask = findNodes(Subscription::isLive) & (~excludedMask | localMask);
         var sourceMasks = new int[ranks.getNodeCount()];
         Arrays.setAll(sourceMasks, nodeIndex -> {
-            Subscription subscription = subscriptions.get(nodeIndex);
-            return subscription == null ? 0 : subscription.synchronizedMask;
+            Subscription subscription = peers.get(nodeIndex).subscription;
+            return subscription == null ? 0 : ranks.toNodeMask(subscription.synchronizedHashes);
         });
         sourceMasks[ranks.getLocalNodeIndex()] = findSourceNodes();
         return removeUnsynchronizedNodes(nodeMask, sourceMasks);
@@ -171,7 +205,7 @@ public final class DigestPeers {
     /** Marks peers that have not answered a query in time. The next digest of each clears its mark. */
     public void suspectNodes(int nodeMask) {
         for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
-            Subscription subscription = subscriptions.get(nodeIndex);
+            Subscription subscription = peers.get(nodeIndex).subscription;
             if (subscription != null) {
                 subscription.isSuspected = true;
             }
@@ -211,7 +245,8 @@ public final class DigestPeers {
         long nowNanos = timeSource.getMonotonicNanos();
         if (sourceMask == localMask) {
             catchUpEndNanos = nowNanos + COPY_LIFETIME.toNanos();
-        } else if (findNodes(peer -> peer.isLive() && (peer.synchronizedMask & ~sourceMask) != 0) == localMask) {
+        } else if (findNodes(peer -> peer.isLive() && (ranks.toNodeMask(peer.synchronizedHashes) & ~sourceMask) != 0)
+                == localMask) {
             catchUpEndNanos = nowNanos;
         }
         return nowNanos - catchUpEndNanos < 0 ? localMask : sourceMask;
@@ -220,23 +255,38 @@ public final class DigestPeers {
     /** Returns this node, and the peers whose subscription passes {@code filter}. */
     private int findNodes(Predicate<Subscription> filter) {
         int nodeMask = localMask;
-        for (int nodeIndex = 0; nodeIndex < subscriptions.length(); nodeIndex++) {
-            Subscription subscription = subscriptions.get(nodeIndex);
+        for (int nodeIndex = 0; nodeIndex < peers.size(); nodeIndex++) {
+            Subscription subscription = peers.get(nodeIndex).subscription;
             nodeMask |= subscription != null && filter.test(subscription) ? 1 << nodeIndex : 0;
         }
         return nodeMask;
     }
 
+    /** Returns whether every live node has caught up, so that all observations would outlast this node. */
+    boolean areLiveNodesSynchronized() {
+        return findSynchronizedNodes(0) == findNodes(Subscription::isLive);
+    }
+
     /** If no majority of the nodes is live, this node was probably the one that was paused or cut off. */
     private void updateDeviceNodeLists() {
-        long minExpiryNanos = timeSource.getMonotonicNanos() - UNLISTING_DELAY.toNanos() + COPY_LIFETIME.toNanos();
+        long nowNanos = timeSource.getMonotonicNanos();
+        boolean hadMajority = 2 * Integer.bitCount(servingMask) >= peers.size();
+        int drainingMask = exchange.isDraining() ? localMask : 0;
         int liveMask = localMask;
-        for (int nodeIndex = 0; nodeIndex < ranks.getNodeCount(); nodeIndex++) {
-            liveMask |= copyExpiryNanos.get(nodeIndex) - minExpiryNanos > 0 ? 1 << nodeIndex : 0;
+        int refillingMask = 0;
+        servingMask = findNodes(subscription -> subscription.isSynchronized() && subscription.hasCaughtUp());
+        for (int nodeIndex : NodeRanks.listNodeIndexes(ranks.getAllNodesMask() & ~localMask)) {
+            Peer peer = peers.get(nodeIndex);
+            boolean isDraining = peer.isDraining;
+            boolean isServing = !isDraining && NodeRanks.containsNode(servingMask, nodeIndex);
+            drainingMask |= isDraining ? 1 << nodeIndex : 0;
+            liveMask |= nowNanos - peer.copyNanos < Peer.UNLISTING_DELAY.toNanos() ? 1 << nodeIndex : 0;
+            refillingMask |= peer.updateRefill(isServing, hadMajority, nowNanos) ? 1 << nodeIndex : 0;
         }
-        int listedMask = 2 * Integer.bitCount(liveMask) > ranks.getNodeCount() ? liveMask : ranks.getAllNodesMask();
-        if (listedMask != deviceNodeLists.getLiveMask()) {
-            deviceNodeLists = new DeviceNodeLists(ranks, listedMask);
+        int usableMask = 2 * Integer.bitCount(liveMask) > peers.size() ? liveMask : ranks.getAllNodesMask();
+        int listedMask = (usableMask & ~drainingMask) == 0 ? usableMask : usableMask & ~drainingMask;
+        if (!deviceNodeLists.hasMasks(listedMask, refillingMask & listedMask)) {
+            deviceNodeLists = new DeviceNodeLists(ranks, listedMask, refillingMask & listedMask);
         }
     }
 
@@ -245,7 +295,9 @@ public final class DigestPeers {
         int nodeMask =
                 findReceivers(deviceIndex, liveMask) | (peerIndex == DeviceObservations.NO_NODE ? 0 : 1 << peerIndex);
         for (; nodeMask != 0; nodeMask &= nodeMask - 1) {
-            Subscriber subscriber = subscribers.get(Integer.numberOfTrailingZeros(nodeMask));
+            Subscriber subscriber = peers.get(Integer.numberOfTrailingZeros(nodeMask))
+                    .subscriber
+                    .get();
             if (subscriber != null) {
                 subscriber.addHeardDevice(deviceIndex);
             }
@@ -262,93 +314,39 @@ public final class DigestPeers {
     }
 
     private void notifyServingNode(int nodeIndex, int deviceIndex, int peerIndex) {
-        Subscriber subscriber = subscribers.get(nodeIndex);
+        Subscriber subscriber = peers.get(nodeIndex).subscriber.get();
         if (subscriber != null) {
-            subscriber.addServingPeer(deviceIndex, peerIndex);
+            subscriber.addServingPeer(deviceIndex, ranks.getNodeHash(peerIndex));
         }
     }
 
-    /** Receives one stream from a peer. One thread at a time calls {@link #receiveDigest}. */
-    public final class Subscription {
-        private final int nodeIndex;
-        private final boolean isResumed;
-        private final long startNanos = timeSource.getMonotonicNanos();
-        private volatile long digestNanos = startNanos;
-
-        /** The nodes whose observations the peer holds. It is 0 before the first digest. */
-        private volatile int synchronizedMask;
-
-        private volatile boolean isCopyComplete;
-        private volatile boolean isSuspected;
-        private volatile boolean isClosed;
-
-        private Subscription(int nodeIndex, boolean isResumed) {
-            this.nodeIndex = nodeIndex;
-            this.isResumed = isResumed;
+    /** Records the rows of a digest, unless its sender has left the node list. */
+    void applyRows(int senderHash, Digest digest) {
+        int senderIndex = ranks.findNodeIndex(senderHash);
+        if (senderIndex == DeviceObservations.NO_NODE) {
+            return;
         }
-
-        public void receiveDigest(Digest digest) {
-            int liveMask = findNodes(Subscription::isLive);
-            ObservationCodec.applyRows(digest.getCopied(), observations, _ -> {});
-            ObservationCodec.applyRows(
-                    digest.getHeard(), observations, deviceIndex -> recordSender(deviceIndex, liveMask));
-            for (int i = 0; i < digest.getPeerDeviceIndexesCount(); i++) {
-                int peerIndex = ranks.findNodeIndex(digest.getPeerNodeHashes(i));
-                if (peerIndex != DeviceObservations.NO_NODE) {
-                    var _ = observations.recordServingPeer(digest.getPeerDeviceIndexes(i), peerIndex);
-                }
-            }
-            digestNanos = timeSource.getMonotonicNanos();
-            isSuspected = false;
-            if (digest.getSynchronizedNodeHashesCount() > 0) {
-                synchronizedMask = ranks.toNodeMask(digest.getSynchronizedNodeHashesList());
-            }
-            if (digest.getIsCopyComplete()) {
-                copyExpiryNanos.set(nodeIndex, digestNanos + COPY_LIFETIME.toNanos());
-                if (!isCopyComplete) {
-                    isCopyComplete = true;
-                    urgencyListener.run();
-                }
+        int liveMask = findNodes(Subscription::isLive);
+        ObservationCodec.applyRows(digest.getCopied(), observations, _ -> {});
+        ObservationCodec.applyRows(
+                digest.getHeard(), observations, deviceIndex -> recordSender(deviceIndex, senderIndex, liveMask));
+        for (int i = 0; i < digest.getPeerDeviceIndexesCount(); i++) {
+            int peerIndex = ranks.findNodeIndex(digest.getPeerNodeHashes(i));
+            if (peerIndex != DeviceObservations.NO_NODE) {
+                var _ = observations.recordServingPeer(digest.getPeerDeviceIndexes(i), peerIndex);
             }
         }
+    }
 
-        public void closeStream() {
-            isClosed = true;
-        }
-
-        /** Returns whether the stream has ended or is silent, so that it must be replaced. */
-        public boolean hasFailed() {
-            return isClosed || timeSource.getMonotonicNanos() - digestNanos > SILENCE_TIMEOUT.toNanos();
-        }
-
-        private boolean isLiveAt(long nowNanos) {
-            return !isClosed
-                    && NodeRanks.containsNode(synchronizedMask, nodeIndex)
-                    && nowNanos - digestNanos <= SILENCE_TIMEOUT.toNanos();
-        }
-
-        private boolean mayLackSessions(long nowNanos) {
-            return isResumed && nowNanos - startNanos < SESSION_RECOVERY_DURATION.toNanos();
-        }
-
-        private boolean isLive() {
-            return isLiveAt(timeSource.getMonotonicNanos());
-        }
-
-        private boolean isSynchronized() {
-            return isCopyComplete && isLive();
-        }
-
-        private void recordSender(int deviceIndex, int liveMask) {
-            int previousIndex = getServingPeer(deviceIndex);
-            if (observations.recordServingPeer(deviceIndex, nodeIndex)
-                    && previousIndex != DeviceObservations.NO_NODE
-                    && ranks.isKnownDevice(deviceIndex)
-                    && ranks.findBestNode(deviceIndex, liveMask) == ranks.getLocalNodeIndex()
-                    && (findReceivers(deviceIndex, liveMask) & ((1 << nodeIndex) | (1 << previousIndex))) == 0) {
-                synchronized (servingPairs) {
-                    servingPairs.add(new ServingPair(deviceIndex, previousIndex, nodeIndex));
-                }
+    private void recordSender(int deviceIndex, int senderIndex, int liveMask) {
+        int previousIndex = getServingPeer(deviceIndex);
+        if (observations.recordServingPeer(deviceIndex, senderIndex)
+                && previousIndex != DeviceObservations.NO_NODE
+                && ranks.isKnownDevice(deviceIndex)
+                && ranks.findBestNode(deviceIndex, liveMask) == ranks.getLocalNodeIndex()
+                && (findReceivers(deviceIndex, liveMask) & ((1 << senderIndex) | (1 << previousIndex))) == 0) {
+            synchronized (servingPairs) {
+                servingPairs.add(new ServingPair(deviceIndex, previousIndex, senderIndex));
             }
         }
     }

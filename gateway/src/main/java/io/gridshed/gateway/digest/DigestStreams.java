@@ -40,7 +40,7 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
     private final Counter sentRowCounter;
     private final Counter sentByteCounter;
     private final Map<String, InboundStream> streamsByNodeId = new ConcurrentHashMap<>();
-    private final Map<StreamObserver<Digest>, DigestPeers> peersByOutboundStream =
+    private final Map<StreamObserver<Digest>, Integer> nodeHashesByOutboundStream =
             Collections.synchronizedMap(new LinkedHashMap<>());
     private ClusterConfig config;
     private boolean hasCaughtUp;
@@ -87,8 +87,8 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
         var cancellation = new CompletableFuture<Void>();
         // With this handler set, a write to a cancelled stream is ignored instead of throwing.
         stream.setOnCancelHandler(() -> cancellation.complete(null));
-        peersByOutboundStream.put(stream, peers);
-        var _ = cancellation.thenRun(() -> peersByOutboundStream.remove(stream));
+        nodeHashesByOutboundStream.put(stream, request.getNodeHash());
+        var _ = cancellation.thenRun(() -> nodeHashesByOutboundStream.remove(stream));
         var _ = cancellation.thenRun(peers.addSubscriber(nodeIndex, new DigestOutput() {
             @Override
             public boolean isReady() {
@@ -114,10 +114,12 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
     private void sendDigests() throws InterruptedException {
         urgency.awaitNotification(DigestExchange.IDLE_INTERVAL.minus(exchange.getUrgentInterval()));
         exchange.sendDigests();
-        // A peer replaces an ended stream sooner than a silent one.
-        for (StreamObserver<Digest> stream : List.copyOf(peersByOutboundStream.keySet())) {
-            if (!exchange.getPeers().equals(peersByOutboundStream.get(stream))
-                    && peersByOutboundStream.remove(stream) != null) {
+        // A removed node notices an ended stream sooner than a silent one.
+        for (StreamObserver<Digest> stream : List.copyOf(nodeHashesByOutboundStream.keySet())) {
+            Integer nodeHash = nodeHashesByOutboundStream.get(stream);
+            if (nodeHash != null
+                    && exchange.getRanks().findNodeIndex(nodeHash) == DeviceObservations.NO_NODE
+                    && nodeHashesByOutboundStream.remove(stream) != null) {
                 stream.onCompleted();
             }
         }
@@ -131,11 +133,18 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
         String site = context.node().site();
         ClusterConfig newConfig = context.config();
         if (!newConfig.getSiteNodes(site).equals(config.getSiteNodes(site))) {
+            exchange.replaceNodes(newConfig, context.node());
+            for (NodeConfig previous : config.getSiteNodes(site)) {
+                boolean isRetained = newConfig
+                        .findNode(previous.id())
+                        .filter(node -> node.toNodeAddress().equals(previous.toNodeAddress()))
+                        .isPresent();
+                InboundStream stream = isRetained ? null : streamsByNodeId.remove(previous.id());
+                if (stream != null) {
+                    stream.cancelCall();
+                }
+            }
             config = newConfig;
-            exchange.replaceNodes(config, context.node());
-            streamsByNodeId.values().forEach(InboundStream::cancelCall);
-            streamsByNodeId.clear();
-            urgency.notifyWaiter();
         }
         exchange.getRanks().rankNewDevices();
         for (NodeConfig peer : config.getSiteNodes(site)) {
@@ -169,8 +178,7 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
         return stream;
     }
 
-    private record InboundStream(
-            String nodeId, ClientCall<SubscribeRequest, Digest> call, DigestPeers.Subscription subscription)
+    private record InboundStream(String nodeId, ClientCall<SubscribeRequest, Digest> call, Subscription subscription)
             implements StreamObserver<Digest> {
         @Override
         public void onNext(Digest digest) {

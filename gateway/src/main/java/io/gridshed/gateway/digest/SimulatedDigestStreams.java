@@ -14,7 +14,7 @@ public final class SimulatedDigestStreams {
     }
 
     private final DigestExchange exchange;
-    private final Map<Integer, DigestPeers.Subscription> subscriptionsByNodeIndex = new HashMap<>();
+    private final Map<Integer, Subscription> subscriptionsByNodeIndex = new HashMap<>();
     private boolean isUrgent;
     private long lastSendMillis;
 
@@ -27,11 +27,11 @@ public final class SimulatedDigestStreams {
     public void renewSubscription(DigestExchange peer, Link link) {
         int peerIndex = peer.getRanks().getLocalNodeIndex();
         int localIndex = exchange.getRanks().getLocalNodeIndex();
-        DigestPeers.Subscription previous = subscriptionsByNodeIndex.get(peerIndex);
+        Subscription previous = subscriptionsByNodeIndex.get(peerIndex);
         if (peerIndex == localIndex || (previous != null && !previous.hasFailed())) {
             return;
         }
-        DigestPeers.Subscription subscription = exchange.getPeers().addSubscription(peerIndex);
+        Subscription subscription = exchange.getPeers().addSubscription(peerIndex);
         subscriptionsByNodeIndex.put(peerIndex, subscription);
         var _ = peer.getPeers().addSubscriber(localIndex, new DigestOutput() {
             @Override

@@ -16,22 +16,22 @@ final class Subscriber {
     /** About 300 kB. */
     private static final int MAX_ROW_COUNT = 1 << 15;
 
-    private final int nodeIndex;
+    private final int nodeHash;
     private final DigestOutput output;
-    private final NodeRanks ranks;
     private final DeviceObservations observations;
     private final RoaringBitmap heardDevices = new RoaringBitmap();
     private final Digest.Builder digest = Digest.newBuilder();
 
-    /** Null until the first digest. */
-    private @Nullable RoaringBitmap uncopiedDevices;
+    private RoaringBitmap uncopiedDevices = new RoaringBitmap();
+
+    /** The node list for which {@link #uncopiedDevices} was chosen. Null until the first digest. */
+    private @Nullable NodeRanks copyRanks;
 
     private int sentSynchronizedMask;
 
-    Subscriber(int nodeIndex, DigestOutput output, NodeRanks ranks, DeviceObservations observations) {
-        this.nodeIndex = nodeIndex;
+    Subscriber(int nodeHash, DigestOutput output, DeviceObservations observations) {
+        this.nodeHash = nodeHash;
         this.output = output;
-        this.ranks = ranks;
         this.observations = observations;
     }
 
@@ -40,18 +40,24 @@ final class Subscriber {
     }
 
     /** Tells the peer which other node serves a device. A dropped notice costs only redundant pushes. */
-    void addServingPeer(int deviceIndex, int peerIndex) {
+    void addServingPeer(int deviceIndex, int peerHash) {
         if (digest.getPeerDeviceIndexesCount() < MAX_ROW_COUNT) {
-            digest.addPeerDeviceIndexes(deviceIndex).addPeerNodeHashes(ranks.getNodeHash(peerIndex));
+            digest.addPeerDeviceIndexes(deviceIndex).addPeerNodeHashes(peerHash);
         }
     }
 
-    /** Sends at least one digest, unless the stream is full. Returns whether it filled up before the last row. */
-    boolean sendDigests(int synchronizedMask) {
+    /**
+     * Sends at least one digest, unless the stream is full. Returns whether it filled up before the last row. New
+     * {@code ranks} start another copy, since the peer may have become a replica of further devices.
+     */
+    boolean sendDigests(NodeRanks ranks, int synchronizedMask, boolean isDraining) {
         if (!output.isReady()) {
             return false;
         }
-        if (uncopiedDevices == null) {
+        if (!ranks.equals(copyRanks)) {
+            copyRanks = ranks;
+            sentSynchronizedMask = 0;
+            int nodeIndex = ranks.findNodeIndex(nodeHash);
             uncopiedDevices = observations.findObservedDevices(deviceIndex -> !ranks.isKnownDevice(deviceIndex)
                     || NodeRanks.containsNode(ranks.getReplicaMask(deviceIndex), nodeIndex));
         }
@@ -63,7 +69,8 @@ final class Subscriber {
         do {
             digest.setHeard(takeRows(heardDevices))
                     .setCopied(takeRows(uncopiedDevices))
-                    .setIsCopyComplete(uncopiedDevices.isEmpty());
+                    .setIsCopyComplete(uncopiedDevices.isEmpty())
+                    .setIsDraining(isDraining);
             output.sendDigest(digest.build());
             digest.clear();
             hasMoreRows = !heardDevices.isEmpty() || !uncopiedDevices.isEmpty();

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class ConnectorHub implements Worker {
     private final GatewayClock clock;
     private final GatewayCounters counters;
     private final RequestHandler requests;
+    private final BooleanSupplier isNodeListed;
     private final Supplier<List<NodeConfig>> getNodes;
     private final List<ConnectorSession> sessions = new CopyOnWriteArrayList<>();
 
@@ -70,6 +72,7 @@ public final class ConnectorHub implements Worker {
         barriers = core.getBarriers();
         clock = core.getClock();
         counters = core.getCounters();
+        isNodeListed = core::isNodeListed;
         requests = new RequestHandler(core, deviceSecrets, registers);
         this.getNodes = getNodes;
     }
@@ -158,7 +161,7 @@ public final class ConnectorHub implements Worker {
         }
         long headerNanos = clock.getMonotonicNanos();
         NodeBatch header = NodeBatch.newBuilder()
-                .setIsServing(hasCompletedBarrier && control.isClockValid())
+                .setIsServing(hasCompletedBarrier && control.isClockValid() && isNodeListed.getAsBoolean())
                 .setRegionTimeMs(control.getRegionTimeMillis())
                 .setTopologyVersion(topologyVersion)
                 .setSendFenceNumber(fenceNumber)

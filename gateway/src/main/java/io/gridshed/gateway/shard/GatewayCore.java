@@ -27,6 +27,7 @@ public final class GatewayCore {
     private final GatewayCounters counters = new GatewayCounters();
     private final List<Consumer<WakeReason>> wakeListeners = new CopyOnWriteArrayList<>();
     private final ControlReplica control;
+    private final DigestExchange digests;
     private final DeviceObservations observations;
 
     private final GatewayClock clock;
@@ -38,7 +39,8 @@ public final class GatewayCore {
     private GatewayCore(GatewaySettings settings, int processorCount, GatewayDependencies dependencies) {
         this.settings = settings;
         control = dependencies.control();
-        observations = dependencies.digests().getObservations();
+        digests = dependencies.digests();
+        observations = digests.getObservations();
         registry = control.getState().getRegistry();
         clock = new GatewayClock(dependencies.timeSource(), dependencies.control());
         barriers = new BarrierScheduler(
@@ -100,6 +102,11 @@ public final class GatewayCore {
         return settings;
     }
 
+    /** Returns false while this node hands its devices to the others. */
+    public boolean isNodeListed() {
+        return digests.getDeviceNodeLists().isLocalNodeListed();
+    }
+
     public GatewayCounters getCounters() {
         return counters;
     }
@@ -126,7 +133,6 @@ public final class GatewayCore {
 
     private GatewayShard createShard(GatewayDependencies dependencies, DeviceSlots slots) {
         ShadowTable shadows = dependencies.control().getState().getShadows();
-        DigestExchange digests = dependencies.digests();
         var sessions = new SessionStates(registry, slots.getRecords());
         var pushes = new PushScheduler(
                 settings,
@@ -143,7 +149,8 @@ public final class GatewayCore {
                 pushes.getConfirmations(),
                 clock.getMonotonicMillis());
         var grants = new SyncResponder.Grants(credits, budget);
-        var nodeLists = new SyncResponder.NodeLists(digests::getDeviceNodeLists, dependencies.nodeLists());
+        var nodeLists = new SyncResponder.NodeLists(
+                new NodeAssigner(digests, budget.getReplyRatePerMillisecond()), dependencies.nodeLists());
         var handlers = new GatewayShard.Handlers(
                 pushes,
                 new SyncResponder(

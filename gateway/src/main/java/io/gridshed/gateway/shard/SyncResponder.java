@@ -4,6 +4,8 @@ import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.ShadowCursor;
 import io.gridshed.cellstate.ShadowTable;
 import io.gridshed.gateway.digest.DeviceNodeLists;
+import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.registry.device.ExpiryEnforcer;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.ChunkView;
@@ -14,13 +16,9 @@ import io.gridshed.protocol.message.SyncRequestView;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
-import io.gridshed.registry.device.DeviceRegistry;
-import io.gridshed.registry.device.ExpiryEnforcer;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
 final class SyncResponder {
@@ -32,7 +30,7 @@ final class SyncResponder {
     /** Anybody can send replays, so they get only a small part of the queue and of the reply rate. */
     private static final int MAX_PENDING_REPLAY_COUNT = 512;
 
-    record NodeLists(Supplier<DeviceNodeLists> getOwnLists, Map<String, NodeList> byRegion) {}
+    record NodeLists(NodeAssigner assigner, Map<String, NodeList> byRegion) {}
 
     /** The sources of the two permissions in a reply. */
     record Grants(BacklogCreditAllocator credits, DatagramBudget budget) {}
@@ -55,7 +53,6 @@ final class SyncResponder {
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
     private final NodeLists nodeLists;
-    private final NodeListPacer nodeListPacer;
     private final Grants grants;
     private final DeviceSlots slots;
     private final CellState regionState;
@@ -97,7 +94,6 @@ final class SyncResponder {
         shadows = regionState.getShadows();
         this.nodeLists = nodeLists;
         this.grants = grants;
-        nodeListPacer = new NodeListPacer(grants.budget().getReplyRatePerMillisecond());
         this.slots = slots;
         this.sessions = sessions;
         this.pushes = pushes;
@@ -190,7 +186,10 @@ final class SyncResponder {
      * recent barrier may be cut off, so it takes the long path, on which the device learns that it needs another node.
      */
     private boolean isKeepalive(int deviceIndex, SyncRequestView request) {
-        if (request.isPrimary() && (!request.isHeartbeat() || findNewNodeList(deviceIndex, request) != null)) {
+        if (request.isPrimary()
+                && (!request.isHeartbeat()
+                        || (request.hasNodeList()
+                                && nodeLists.assigner().hasChange(deviceIndex, request.nodeListVersion())))) {
             return false;
         }
         StatusView status = request.status();
@@ -224,17 +223,22 @@ final class SyncResponder {
         if (state.isCurtailment() && (!isSendWindowOpen || sessions.isOptedOut(slot, deviceIndex))) {
             return false;
         }
+        boolean mayMove = request.isPrimary() && request.hasNodeList() && !sync.isReplay;
+        if (mayMove && isOwned && !status.isBehind(state) && tryRedirectWithinCell(sync, slot, nowMillis)) {
+            return true;
+        }
         UploadCredit credit = request.isPrimary() && !sync.isReplay
                 ? grants.credits().grantCredit(deviceIndex, request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
-        NodeList newNodeList = sync.isReplay ? null : findNewNodeList(deviceIndex, request);
+        NodeList newNodeList =
+                mayMove ? nodeLists.assigner().takeNodeList(deviceIndex, request.nodeListVersion(), nowMillis) : null;
         PayloadWriter.writeCurrentState(
                 reply.clearBytes(),
                 regionTimeMillis,
                 state,
                 GatewayClock.computeDeliverByMillis(regionTimeMillis),
                 credit,
-                newNodeList != null && nodeListPacer.tryAcquire(nowMillis) ? newNodeList : null);
+                newNodeList);
         ChunkView readings = request.readings();
         PayloadWriter.writeCurrentExtensions(
                 reply,
@@ -268,13 +272,14 @@ final class SyncResponder {
                 status.getAppliedEpoch() == shadows.getEpoch(sync.deviceIndex) ? status.getAppliedIndex() : 0);
     }
 
-    /** Only the primary sends a list. Two nodes may disagree on it, and a device may sync with both after each change. */
-    private @Nullable NodeList findNewNodeList(int deviceIndex, SyncRequestView request) {
-        if (!request.isPrimary() || !request.hasNodeList()) {
-            return null;
+    private boolean tryRedirectWithinCell(PendingSync sync, int slot, long nowMillis) {
+        DeviceLink link = sessions.getLink(slot);
+        NodeList nodeList =
+                nodeLists.assigner().takeRedirect(sync.deviceIndex, link == null || !link.isReliable(), nowMillis);
+        if (nodeList != null) {
+            sendRedirect(sync, nodeList);
         }
-        NodeList nodeList = nodeLists.getOwnLists().get().getNodeList(deviceIndex);
-        return request.nodeListVersion() == nodeList.getVersion() ? null : nodeList;
+        return nodeList != null;
     }
 
     /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
@@ -290,12 +295,15 @@ final class SyncResponder {
     private boolean trySendRedirect(PendingSync sync) {
         NodeList destination = nodeLists.byRegion().get(registry.getDestinationRegion(sync.deviceIndex));
         if (destination != null) {
-            counters.incrementCount(GatewayCounter.SYNCS_REDIRECTED);
-            sync.responder.sendReply(
-                    SyncPayloads.encodeReply(new SyncReply.Redirect(selectRedirectNodes(sync, destination))),
-                    clock.getDefaultWriteDeadlineNanos());
+            sendRedirect(sync, selectRedirectNodes(sync, destination));
         }
         return destination != null;
+    }
+
+    private void sendRedirect(PendingSync sync, NodeList nodeList) {
+        counters.incrementCount(GatewayCounter.SYNCS_REDIRECTED);
+        sync.responder.sendReply(
+                SyncPayloads.encodeReply(new SyncReply.Redirect(nodeList)), clock.getDefaultWriteDeadlineNanos());
     }
 
     /**

@@ -16,6 +16,7 @@ import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,20 +40,21 @@ public final class NodeRoutes {
     private NodeRoutes() {}
 
     static List<Route> addTo(List<Route> otherRoutes, NodeContext context, Map<String, ReplicatedLog> logs) {
+        Instant startedAt = Instant.ofEpochMilli(context.timeSource().getEpochMillis());
         List<Route> routes = new ArrayList<>();
         otherRoutes.forEach(route -> routes.add(requireCaughtUp(requireNotRetired(route, context), logs)));
         routes.add(Route.defineRoute("GET", "/health/live", null, "Check that the process answers")
                 .respondWithJson(Health.class, _ -> new Health("live")));
         routes.add(
                 Route.defineRoute("GET", "/health/ready", null, "Check that the node has caught up and knows a leader")
-                        .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, logs))));
+                        .respondWithJson(Health.class, _ -> checkReadiness(describeNode(context, startedAt, logs))));
         routes.add(requireCaughtUp(
                 Route.defineRoute(
                                 "GET",
                                 "/v1/node",
                                 Permission.READ_MONITORING,
                                 "Read the node's identity and the state of its logs")
-                        .respondWithJson(NodeInfo.class, _ -> describeNode(context, logs)),
+                        .respondWithJson(NodeInfo.class, _ -> describeNode(context, startedAt, logs)),
                 logs));
         routes.add(requireCaughtUp(Session.createRoute(context), logs));
         routes.add(Route.defineRoute(
@@ -112,12 +114,12 @@ public final class NodeRoutes {
     private static Health checkReadiness(NodeInfo node) {
         if (!node.isReady()) {
             throw ProblemType.UNAVAILABLE.createException(
-                    "The node has not caught up, knows no leader, has been replaced, or its log has stalled");
+                    "The node has not caught up, knows no leader, is draining, has been replaced, or its log has stalled");
         }
         return new Health("ready");
     }
 
-    private static NodeInfo describeNode(NodeContext context, Map<String, ReplicatedLog> logs) {
+    private static NodeInfo describeNode(NodeContext context, Instant startedAt, Map<String, ReplicatedLog> logs) {
         Map<String, NodeInfo.Log> replicas = new TreeMap<>();
         logs.forEach((name, log) -> {
             LogStatus status = log.getStatus();
@@ -130,8 +132,10 @@ public final class NodeRoutes {
                             status.term(),
                             status.appliedIndex()));
         });
-        boolean isReady = !context.liveConfig().isRetired()
+        boolean isDraining = context.liveConfig().isDraining();
+        boolean isReady = !isDraining
+                && !context.liveConfig().isRetired()
                 && logs.values().stream().allMatch(log -> log.getStatus().canServe());
-        return new NodeInfo(context.node().id(), context.node().site(), isReady, replicas);
+        return new NodeInfo(context.node().id(), context.node().site(), isReady, isDraining, startedAt, replicas);
     }
 }

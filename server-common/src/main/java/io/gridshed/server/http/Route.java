@@ -54,7 +54,7 @@ public record Route(
         T handleRequest(Request request) throws IOException;
     }
 
-    Route withHandler(Handler newHandler) {
+    public Route withHandler(Handler newHandler) {
         return new Route(
                 method,
                 path,

@@ -38,6 +38,7 @@ public final class LiveConfig {
     private final List<Consumer<ClusterConfig>> listeners = new ArrayList<>();
     private volatile ClusterConfig config;
     private volatile boolean isRetired;
+    private volatile boolean isDraining;
 
     /** Creates a configuration that has no files. */
     public LiveConfig(ClusterConfig config) {
@@ -70,6 +71,15 @@ public final class LiveConfig {
 
     public void setRetired(boolean newValue) {
         isRetired = newValue;
+    }
+
+    /** Returns whether this node is handing its work to the others, so that clients should prefer those. */
+    public boolean isDraining() {
+        return isDraining;
+    }
+
+    public void setDraining(boolean newValue) {
+        isDraining = newValue;
     }
 
     /** Calls {@code listener} now, and with each later configuration before {@link #getConfig} returns it. */
