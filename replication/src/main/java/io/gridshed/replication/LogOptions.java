@@ -5,6 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.TrustManager;
 
 /**
  * The settings of one node's replica.
@@ -12,6 +15,7 @@ import java.util.function.Function;
  * @param groupName the same on every member and unique in the deployment, such as {@code north-control}
  * @param peers the configured members, this node included; once the log records a membership, that one counts
  * @param directory this replica's own directory
+ * @param loadTls is called only by a replica that opens its port
  * @param getCallerSite where the configuration has the node that a certificate names
  * @param fatalErrorHandler called when the replica has stopped for good (corrupt or full disk, exception in the state
  *     machine); a server exits the process
@@ -22,7 +26,7 @@ public record LogOptions(
         List<LogPeer> peers,
         String bindHost,
         Path directory,
-        TlsFiles tlsFiles,
+        Supplier<Tls> loadTls,
         Tuning tuning,
         Function<String, CallerSite> getCallerSite,
         Consumer<Throwable> fatalErrorHandler) {
@@ -49,8 +53,8 @@ public record LogOptions(
                 .toList();
     }
 
-    /** PEM files for mutual TLS. The private key is in PKCS #8 format. */
-    public record TlsFiles(Path certificate, Path privateKey, Path caCertificate) {}
+    /** This node's certificate, and the authorities of its peers, for mutual TLS. */
+    public record Tls(KeyManager keyManager, TrustManager trustManager) {}
 
     /**
      * Timeouts and snapshot thresholds.

@@ -243,7 +243,7 @@ class CorruptFileTest {
                         options.peers(),
                         options.bindHost(),
                         options.directory(),
-                        options.tlsFiles(),
+                        options.loadTls(),
                         options.tuning(),
                         options.getCallerSite(),
                         stores.fatalErrors::add),

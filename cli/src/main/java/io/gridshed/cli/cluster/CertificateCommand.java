@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** The {@code certificate} command group. It changes files only; a node reads them when it starts. */
+/** The {@code certificate} command group. It changes files only; a running process reloads them. */
 @Command(name = "certificate", description = "Renew the nodes' certificates, or replace their authority.")
 public final class CertificateCommand {
     @Spec
@@ -68,7 +68,7 @@ public final class CertificateCommand {
     private int printResult(String result) {
         command.commandLine()
                 .getOut()
-                .println(result + " Install the bundles, and restart one node or connector process at a time.");
+                .println(result + " Install the bundles on every host. No process needs a restart.");
         return ExitStatus.SUCCESS;
     }
 }

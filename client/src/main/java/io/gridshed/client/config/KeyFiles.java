@@ -15,6 +15,7 @@ import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -25,8 +26,9 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import okhttp3.tls.HandshakeCertificates;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
@@ -122,20 +124,28 @@ public final class KeyFiles {
 
     public static List<X509Certificate> readCertificates(Path file) {
         try {
-            return CertificateFactory.getInstance("X.509")
+            List<X509Certificate> certificates = CertificateFactory.getInstance("X.509")
                     .generateCertificates(
                             new ByteArrayInputStream(readText(file).getBytes(StandardCharsets.US_ASCII)))
                     .stream()
                     .map(X509Certificate.class::cast)
                     .toList();
+            if (certificates.isEmpty()) {
+                throw new CertificateException("no certificate");
+            }
+            return certificates;
         } catch (GeneralSecurityException e) {
             throw describeFailure(file, e);
         }
     }
 
-    /** Returns a TLS client context that trusts only the certificates in {@code authorityFile}. */
+    /** Returns a TLS client context that trusts only the present certificates in {@code authorityFile}. */
     public static SSLContext createClientContext(Path authorityFile) {
-        return readTrustBundle(authorityFile).sslContext();
+        return createClientContext(new ReloadingTrustManager(authorityFile));
+    }
+
+    public static SSLContext createClientContext(TrustManager trustManager) {
+        return createContext(new KeyManager[0], new TrustManager[] {trustManager});
     }
 
     public static HandshakeCertificates readTrustBundle(Path authorityFile) {
@@ -144,18 +154,18 @@ public final class KeyFiles {
         return builder.build();
     }
 
-    /** Returns a TLS server context that presents a node's certificate. */
+    /** Returns a TLS server context that presents a process's newest certificate. */
     public static SSLContext createServerContext(Path certificateFile, Path keyFile) {
+        return createContext(new KeyManager[] {new ReloadingKeyManager(certificateFile, keyFile)}, new TrustManager[0]);
+    }
+
+    private static SSLContext createContext(KeyManager[] keyManagers, TrustManager[] trustManagers) {
         try {
-            char[] password = new char[0];
-            KeyStore store = createKeyStore(certificateFile, keyFile, password);
-            var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            keyManagers.init(store, password);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keyManagers.getKeyManagers(), null, null);
+            context.init(keyManagers, trustManagers, null);
             return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw describeFailure(certificateFile, e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("The JDK has no TLS", e);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.gridshed.client.http;
 
+import io.gridshed.client.config.ReloadingTrustManager;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.client.config.KeyFiles;
@@ -35,8 +36,8 @@ public final class HttpClients {
                     return addresses;
                 });
         if (authorityFile != null) {
-            HandshakeCertificates certificates = KeyFiles.readTrustBundle(authorityFile);
-            builder.sslSocketFactory(certificates.sslSocketFactory(), certificates.trustManager());
+            var trustManager = new ReloadingTrustManager(authorityFile);
+            builder.sslSocketFactory(KeyFiles.createClientContext(trustManager).getSocketFactory(), trustManager);
         }
         return builder;
     }

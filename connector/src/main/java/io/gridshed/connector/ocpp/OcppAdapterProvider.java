@@ -1,6 +1,7 @@
 package io.gridshed.connector.ocpp;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.client.config.TlsIdentity;
 import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.api.AdapterProvider;
@@ -8,6 +9,7 @@ import io.gridshed.connector.api.AdapterSettings;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 public final class OcppAdapterProvider implements AdapterProvider {
     @Override
@@ -22,11 +24,12 @@ public final class OcppAdapterProvider implements AdapterProvider {
 
     @Override
     public Adapter startAdapter(AdapterContext context) throws IOException {
-        SslContext tlsContext = SslContextBuilder.forServer(
-                        context.files().certificateFile().toFile(),
-                        context.files().keyFile().toFile())
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
+        Supplier<SslContext> tlsContext = TlsIdentity.followFiles(
+                context.files().certificateFile(),
+                context.files().keyFile(),
+                identity -> SslContextBuilder.forServer(identity.key(), identity.chain())
+                        .protocols("TLSv1.3", "TLSv1.2")
+                        .build());
         OcppSettings settings =
                 AdapterSettings.parseSettings(context.connectorName(), context.settings(), OcppSettings.class);
         return new OcppServer(

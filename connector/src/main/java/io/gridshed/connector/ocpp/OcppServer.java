@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The port to which chargers connect: WebSockets over TLS, with a password for each charger (security profile 2). */
 final class OcppServer implements Adapter {
@@ -51,7 +52,7 @@ final class OcppServer implements Adapter {
     private final Map<EventExecutor, HandshakeQueue> handshakeQueues = Maps.toMap(eventLoops, HandshakeQueue::new);
     private final int port;
 
-    OcppServer(OcppContext context, InetSocketAddress address, SslContext tlsContext) throws IOException {
+    OcppServer(OcppContext context, InetSocketAddress address, Supplier<SslContext> tlsContext) throws IOException {
         ChannelFuture binding = HandshakeQueue.createBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
@@ -68,7 +69,7 @@ final class OcppServer implements Adapter {
                                         () -> channel.pipeline()
                                                 .addLast(
                                                         new FirstReadHandler(),
-                                                        tlsContext.newHandler(channel.alloc()),
+                                                        tlsContext.get().newHandler(channel.alloc()),
                                                         new HttpServerCodec(),
                                                         new HttpObjectAggregator(/* maxContentLength= */ 0),
                                                         new UpgradeHandler(context, budget)));

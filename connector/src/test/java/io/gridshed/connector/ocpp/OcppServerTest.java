@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import io.gridshed.connector.api.FakeCellLink;
 import io.gridshed.protocol.message.DeviceType;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -41,8 +42,9 @@ class OcppServerTest {
         server = new OcppServer(
                 new OcppContext(link, OcppSettings.DEFAULTS, 300, new SimpleMeterRegistry()),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                SslContextBuilder.forServer(certificate.keyPair().getPrivate(), certificate.certificate())
-                        .build());
+                Suppliers.ofInstance(
+                        SslContextBuilder.forServer(certificate.keyPair().getPrivate(), certificate.certificate())
+                                .build()));
     }
 
     @AfterEach

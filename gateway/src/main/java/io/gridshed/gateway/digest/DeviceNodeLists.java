@@ -1,7 +1,7 @@
 package io.gridshed.gateway.digest;
 
-import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.dispatch.observation.NodeRanks;
 import io.gridshed.protocol.message.NodeList;
 import java.util.List;
 import java.util.stream.IntStream;

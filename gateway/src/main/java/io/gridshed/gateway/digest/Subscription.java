@@ -1,7 +1,7 @@
 package io.gridshed.gateway.digest;
 
-import io.gridshed.registry.time.TimeSource;
 import io.gridshed.gateway.proto.Digest;
+import io.gridshed.registry.time.TimeSource;
 import java.time.Duration;
 import java.util.List;
 

@@ -3,6 +3,7 @@ package io.gridshed.gateway.mqtt;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.gridshed.client.config.TlsIdentity;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewaySettings;
@@ -42,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * The MQTT port. Its own threads do TLS, framing and JSON, so that handshakes never delay a shard; they pass decoded
@@ -62,12 +64,12 @@ public final class MqttTransport implements AutoCloseable {
     private static final AttributeKey<Long> CONNECTION_NUMBER = AttributeKey.valueOf("gridshed.connectionNumber");
 
     private final ConnectionContext shared;
-    private final SslContext tlsContext;
+    private final Supplier<SslContext> tlsContext;
     private final EventLoopGroup eventLoops;
     private final ConnectionBudget<Channel> budget;
     private final Map<EventExecutor, HandshakeQueue> handshakeQueues;
 
-    private MqttTransport(ConnectionContext shared, int threadCount, SslContext tlsContext) {
+    private MqttTransport(ConnectionContext shared, int threadCount, Supplier<SslContext> tlsContext) {
         this.shared = shared;
         this.tlsContext = tlsContext;
         SelectStrategyFactory strategies =
@@ -100,11 +102,15 @@ public final class MqttTransport implements AutoCloseable {
             Path certificateFile,
             Path keyFile)
             throws IOException {
-        SslContext tlsContext = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
-                .protocols("TLSv1.3", "TLSv1.2")
-                // A task would only return to the same event loop, and enter the handshake a second time.
-                .option(OpenSslContextOption.USE_TASKS, false)
-                .build();
+        // A context with a key manager would convert the key again for each handshake.
+        Supplier<SslContext> tlsContext = TlsIdentity.followFiles(
+                certificateFile,
+                keyFile,
+                identity -> SslContextBuilder.forServer(identity.key(), identity.chain())
+                        .protocols("TLSv1.3", "TLSv1.2")
+                        // A task would only return to the same event loop, and enter the handshake a second time.
+                        .option(OpenSslContextOption.USE_TASKS, false)
+                        .build());
         var transport = new MqttTransport(
                 new ConnectionContext(new ConnectionTable(), backend, settings, counters),
                 settings.computeShardCount(UdpPorts.PROCESSOR_COUNT),
@@ -155,7 +161,7 @@ public final class MqttTransport implements AutoCloseable {
                         channel,
                         () -> channel.pipeline()
                                 .addFirst(
-                                        tlsContext.newHandler(channel.alloc()),
+                                        tlsContext.get().newHandler(channel.alloc()),
                                         new MqttDecoder(MAX_PACKET_LENGTH),
                                         MqttEncoder.INSTANCE));
     }

@@ -68,7 +68,7 @@ final class PeerClient implements PeerCaller, AutoCloseable {
 
     PeerClient(LogOptions options) {
         protocol = new PeerProtocol(options.groupName());
-        sslContext = GrpcUtil.buildSslContextForClient(RatisSettings.createTlsConfig(options.tlsFiles()));
+        sslContext = GrpcUtil.buildSslContextForClient(RatisSettings.createTlsConfig(options));
         eventLoops = NettyUtils.newEventLoopGroup(options.groupName() + "-peer-client", 1, /* useEpoll= */ true);
     }
 

@@ -179,7 +179,7 @@ public final class RaftLog implements ReplicatedLog {
                 new StateMachineAdapter(stateMachine, options, directory, snapshots, proposals, new AdapterListener());
 
         var parameters = new Parameters();
-        GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
+        GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options));
         var protocol = new PeerProtocol(options.groupName());
         var peerService = protocol.createService(
                 this::getReplica, this::fenceTerm, this::getAppenders, snapshots.getReceiver(), this::addPeers);

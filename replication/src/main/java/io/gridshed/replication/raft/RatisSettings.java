@@ -37,12 +37,9 @@ final class RatisSettings {
         Thread.setDefaultUncaughtExceptionHandler(handler);
     }
 
-    static GrpcTlsConfig createTlsConfig(LogOptions.TlsFiles files) {
-        return new GrpcTlsConfig(
-                files.privateKey().toFile(),
-                files.certificate().toFile(),
-                files.caCertificate().toFile(),
-                /* mTlsEnabled= */ true);
+    static GrpcTlsConfig createTlsConfig(LogOptions options) {
+        LogOptions.Tls tls = options.loadTls().get();
+        return new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), /* mTlsEnabled= */ true);
     }
 
     static RaftProperties createProperties(LogOptions options, Path storageDirectory) {

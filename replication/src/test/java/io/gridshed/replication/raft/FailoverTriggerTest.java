@@ -74,7 +74,7 @@ class FailoverTriggerTest {
                 MEMBERS,
                 TestGroup.HOST,
                 unusedPath,
-                new LogOptions.TlsFiles(unusedPath, unusedPath, unusedPath),
+                TestCertificates.createIdentity("unused")::trustItself,
                 new LogOptions.Tuning(electionTimeout, electionTimeout, electionTimeout, 1, 1, 1, 1),
                 _ -> LogOptions.CallerSite.SAME,
                 _ -> {});

@@ -297,7 +297,7 @@ class FollowerAppendTest {
         return NettyChannelBuilder.forAddress(
                         TestGroup.HOST, options.getLocalPeer().port())
                 .proxyDetector(_ -> null)
-                .sslContext(GrpcUtil.buildSslContextForClient(RatisSettings.createTlsConfig(options.tlsFiles())))
+                .sslContext(GrpcUtil.buildSslContextForClient(RatisSettings.createTlsConfig(options)))
                 .build();
     }
 

@@ -209,17 +209,15 @@ class RaftLogTest {
     void refusesPeerWithForeignCertificate() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
             LogOptions member = group.getOptions(0);
-            LogOptions.TlsFiles foreign = TestCertificates.createTlsFiles(directory.resolve("foreign"));
+            LogOptions.Tls foreign = TestCertificates.createIdentity("foreign").trustItself();
             var stranger = new LogOptions(
                     member.groupName(),
                     member.nodeId(),
                     member.peers(),
                     member.bindHost(),
                     member.directory(),
-                    new LogOptions.TlsFiles(
-                            foreign.certificate(),
-                            foreign.privateKey(),
-                            member.tlsFiles().caCertificate()),
+                    () -> new LogOptions.Tls(
+                            foreign.keyManager(), member.loadTls().get().trustManager()),
                     member.tuning(),
                     member.getCallerSite(),
                     member.fatalErrorHandler());

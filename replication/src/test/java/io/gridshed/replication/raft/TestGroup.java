@@ -16,7 +16,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,13 +40,13 @@ final class TestGroup implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     private final Path root;
-    private final LogOptions.TlsFiles tlsFiles;
+    private final LogOptions.Tls tls;
     private final LogOptions.Tuning tuning;
     private String bindHost = HOST;
     private volatile boolean isCertificateKnown = true;
     private final List<LogPeer> peers = new ArrayList<>();
     private final Map<Integer, List<LogPeer>> outdatedPeers = new ConcurrentHashMap<>();
-    private final Map<Integer, LogOptions.TlsFiles> ownTlsFiles = new ConcurrentHashMap<>();
+    private final Map<Integer, LogOptions.Tls> tlsByNode = new ConcurrentHashMap<>();
     private final List<DatagramSocket> portReservations = new ArrayList<>();
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
     private final Map<Integer, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
@@ -55,7 +54,7 @@ final class TestGroup implements AutoCloseable {
 
     TestGroup(Path root, int voterCount, long snapshotEntryCount) throws IOException {
         this.root = root;
-        tlsFiles = TestCertificates.createTlsFiles(root.resolve("tls"));
+        tls = TestCertificates.createIdentity("tls").trustItself();
         tuning = new LogOptions.Tuning(
                 LogOptions.Tuning.CONTROL.electionTimeout(),
                 TIMEOUT,
@@ -113,16 +112,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Gives each of the first {@code nodeCount} nodes a certificate with its identifier. Call this before they start. */
-    TestGroup issueCertificates(int nodeCount) throws IOException {
-        Path trustedFile = root.resolve("trusted.crt");
+    TestGroup issueCertificates(int nodeCount) {
+        List<TestCertificates.Identity> identities = IntStream.range(0, nodeCount)
+                .mapToObj(node -> TestCertificates.createIdentity("n" + node))
+                .toList();
         for (int node = 0; node < nodeCount; node++) {
-            LogOptions.TlsFiles files = TestCertificates.createTlsFiles(root.resolve("tls/n" + node));
-            Files.write(
-                    trustedFile,
-                    Files.readAllBytes(files.certificate()),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.APPEND);
-            ownTlsFiles.put(node, new LogOptions.TlsFiles(files.certificate(), files.privateKey(), trustedFile));
+            tlsByNode.put(node, identities.get(node).trustIdentities(identities));
         }
         return this;
     }
@@ -173,7 +168,7 @@ final class TestGroup implements AutoCloseable {
                 configuredPeers,
                 bindHost,
                 getDirectory(node),
-                ownTlsFiles.getOrDefault(node, tlsFiles),
+                () -> tlsByNode.getOrDefault(node, tls),
                 tuning,
                 callerId -> isCertificateKnown
                                 && (!outdatedPeers.containsKey(node)

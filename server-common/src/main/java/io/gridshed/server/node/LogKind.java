@@ -4,6 +4,8 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.client.config.ReloadingKeyManager;
+import io.gridshed.client.config.ReloadingTrustManager;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogOptions.CallerSite;
 import io.gridshed.replication.LogPeer;
@@ -71,10 +73,10 @@ public enum LogKind {
                 getPeers(config, node.site()),
                 node.bindHost(),
                 nodeDirectory.resolve(logName + "-log"),
-                new LogOptions.TlsFiles(
-                        secrets.getNodeCertificateFile(node.id()),
-                        secrets.getNodeKeyFile(node.id()),
-                        secrets.getAuthorityCertificateFile()),
+                () -> new LogOptions.Tls(
+                        new ReloadingKeyManager(
+                                secrets.getNodeCertificateFile(node.id()), secrets.getNodeKeyFile(node.id())),
+                        new ReloadingTrustManager(secrets.getAuthorityCertificateFile())),
                 tuning,
                 callerId -> liveConfig
                         .findSite(callerId)

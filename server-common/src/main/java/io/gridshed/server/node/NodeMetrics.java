@@ -1,6 +1,6 @@
 package io.gridshed.server.node;
 
-import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.TlsIdentity;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.upgrade.Release;
@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** The metrics that every node has: its logs, its certificates, its disk and its JVM. */
@@ -38,14 +39,13 @@ public final class NodeMetrics {
                 gauges.forEach((name, getValue) -> Gauge.builder(name, () -> getValue.applyAsDouble(log.getStatus()))
                         .tags("site", context.node().site(), "log", logName)
                         .register(metrics)));
-        long expirySeconds = KeyFiles.readCertificates(
-                        context.secrets().getNodeCertificateFile(context.node().id()))
-                .getFirst()
-                .getNotAfter()
-                .toInstant()
-                .getEpochSecond();
-        Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", () -> expirySeconds)
-                .description("When the certificate that this process loaded expires")
+        Supplier<Long> getExpirySeconds = TlsIdentity.followFiles(
+                context.secrets().getNodeCertificateFile(context.node().id()),
+                context.secrets().getNodeKeyFile(context.node().id()),
+                identity ->
+                        identity.chain().getFirst().getNotAfter().toInstant().getEpochSecond());
+        Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", getExpirySeconds::get)
+                .description("When the certificate that this process presents expires")
                 .register(metrics);
         Gauge.builder("gridshed.max.cluster.version", Release.THIS_VERSION::getMaxClusterVersion)
                 .description("The highest cluster version that this process supports")

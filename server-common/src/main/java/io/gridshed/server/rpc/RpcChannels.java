@@ -6,6 +6,8 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.client.config.ReloadingKeyManager;
+import io.gridshed.client.config.ReloadingTrustManager;
 import io.gridshed.server.node.LiveConfig;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.task.TaskRunner;
@@ -19,8 +21,6 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -119,14 +119,10 @@ public final class RpcChannels implements NodeChannels {
     }
 
     public static ChannelCredentials readCredentials(Path certificateFile, Path keyFile, Path authorityFile) {
-        try {
-            return TlsChannelCredentials.newBuilder()
-                    .keyManager(certificateFile.toFile(), keyFile.toFile())
-                    .trustManager(authorityFile.toFile())
-                    .build();
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read the TLS files of certificateFile=" + certificateFile, e);
-        }
+        return TlsChannelCredentials.newBuilder()
+                .keyManager(new ReloadingKeyManager(certificateFile, keyFile))
+                .trustManager(new ReloadingTrustManager(authorityFile))
+                .build();
     }
 
     public static NettyChannelBuilder createChannelBuilder(String host, int port, ChannelCredentials credentials) {

@@ -3,6 +3,8 @@ package io.gridshed.server.rpc;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.client.config.ReloadingKeyManager;
+import io.gridshed.client.config.ReloadingTrustManager;
 import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -48,10 +50,9 @@ public final class RpcServer implements AutoCloseable {
     public static RpcServer startServer(
             NodeConfig node, ClusterSecrets secrets, List<? extends BindableService> services) throws IOException {
         var credentials = TlsServerCredentials.newBuilder()
-                .keyManager(
-                        secrets.getNodeCertificateFile(node.id()).toFile(),
-                        secrets.getNodeKeyFile(node.id()).toFile())
-                .trustManager(secrets.getAuthorityCertificateFile().toFile())
+                .keyManager(new ReloadingKeyManager(
+                        secrets.getNodeCertificateFile(node.id()), secrets.getNodeKeyFile(node.id())))
+                .trustManager(new ReloadingTrustManager(secrets.getAuthorityCertificateFile()))
                 .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                 .build();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
