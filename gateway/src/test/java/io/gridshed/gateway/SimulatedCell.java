@@ -80,6 +80,9 @@ final class SimulatedCell {
     /** The requests of devices with a lower index are lost. */
     int unreachableDeviceCount;
 
+    /** The requests to this node are lost. */
+    int unreachableNodeIndex = -1;
+
     /** Whether nodes that start from now on record their requests until they have caught up. */
     boolean defersStartupRequests;
 
@@ -163,7 +166,7 @@ final class SimulatedCell {
         requests.add(request);
         int nodeIndex = NODE_LIST.getNodes().indexOf(request.node());
         InetSocketAddress sender = getDeviceAddress(request.deviceIndex());
-        if (nodeIndex >= 0 && request.deviceIndex() >= unreachableDeviceCount) {
+        if (nodeIndex >= 0 && nodeIndex != unreachableNodeIndex && request.deviceIndex() >= unreachableDeviceCount) {
             scheduleDelivery(() -> {
                 Node node = nodes.get(nodeIndex);
                 (request.kind() == MessageKind.BACKLOG_UPLOAD ? node.backlogInput : node.deviceInput)

@@ -117,6 +117,34 @@ class CellQueryExecutorTest {
                 .isEqualTo(DEVICE_COUNT);
     }
 
+    /** The removed node keeps running, and never adopts a list that lacks it. */
+    @Test
+    void changesNoAnswerWhileTheNodesAdoptAListOneByOne(@TempDir Path path) throws IOException {
+        startCell(path);
+        recordContacts();
+        ClusterConfig config = directory.readConfig();
+        NodeConfig removed = nodes.getLast().context().node();
+        var topology = new Topology(
+                1,
+                config.regions(),
+                config.nodes().stream().filter(node -> !node.equals(removed)).toList());
+        List<Node> remainingNodes = nodes.subList(0, CELL_SIZE - 1);
+        Runnable assertAnswers = () -> assertThat(remainingNodes)
+                .extracting(node -> node.observations().countHeardDevices(HEARD_MILLIS))
+                .containsOnly(DEVICE_COUNT);
+
+        for (Node node : remainingNodes) {
+            node.context().liveConfig().applyTopology(topology, node.context().node());
+            await().pollInterval(Duration.ofMillis(1)).atMost(TIMEOUT).until(() -> {
+                boolean isAdopted = node.digests().getRanks().getNodeCount() == CELL_SIZE - 1;
+                assertAnswers.run();
+                return isAdopted;
+            });
+        }
+        nodes.removeLast().stopNode();
+        awaitReplicas();
+    }
+
     private void applyTopology(Topology topology) throws IOException {
         for (Node node : nodes) {
             node.context().liveConfig().applyTopology(topology, node.context().node());

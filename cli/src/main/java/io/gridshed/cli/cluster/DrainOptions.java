@@ -1,6 +1,6 @@
 package io.gridshed.cli.cluster;
 
-import java.time.Duration;
+import io.gridshed.cli.operator.Converters;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that take a node out of its site, as a picocli mixin. */
@@ -15,7 +15,8 @@ final class DrainOptions {
     @Option(
             names = "--timeout",
             paramLabel = "DURATION",
+            converter = Converters.Seconds.class,
             description =
                     "The longest wait for a site's other nodes, for a drain, and for a node's return (default: 5m).")
-    Duration timeout = Duration.ofMinutes(5);
+    long timeoutSeconds = 300;
 }

@@ -23,6 +23,9 @@ import java.util.function.Supplier;
 final class NodeDrainer implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    /** Outlasts an election, during which no node is ready. */
+    private static final Duration SHORTFALL_TIMEOUT = Duration.ofSeconds(10);
+
     /** A node could not be drained or has not returned, or the command has stopped for another node. */
     static final class StoppedException extends Exception {
         StoppedException(String message) {
@@ -35,6 +38,9 @@ final class NodeDrainer implements AutoCloseable {
     private final DrainOptions options;
     private final Consumer<String> progressListener;
     private final OperatorClient client;
+
+    /** When the site could last spare the node. */
+    private long marginNanos;
 
     NodeDrainer(
             ClusterDirectory directory,
@@ -61,6 +67,7 @@ final class NodeDrainer implements AutoCloseable {
      */
     boolean drainNode(ClusterConfig config, BooleanSupplier isStopped) throws StoppedException {
         awaitMargin(config, isStopped);
+        marginNanos = System.nanoTime();
         try {
             waitUntilNoObstacle(() -> renewDrain(config), isStopped);
             return true;
@@ -94,7 +101,8 @@ final class NodeDrainer implements AutoCloseable {
     /** Polls {@code findObstacle} until it is empty, and reports each new obstacle. */
     void waitUntilNoObstacle(Supplier<Optional<String>> findObstacle, BooleanSupplier isStopped)
             throws StoppedException {
-        long deadlineNanos = System.nanoTime() + options.timeout.toNanos();
+        long deadlineNanos =
+                System.nanoTime() + Duration.ofSeconds(options.timeoutSeconds).toNanos();
         String reportedObstacle = "";
         for (; !isStopped.getAsBoolean(); Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL)) {
             Optional<String> obstacle = findObstacle.get();
@@ -102,8 +110,8 @@ final class NodeDrainer implements AutoCloseable {
                 return;
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new StoppedException("%s: Timed out after %d s. %s"
-                        .formatted(node.id(), options.timeout.toSeconds(), obstacle.get()));
+                throw new StoppedException(
+                        "%s: Timed out after %d s. %s".formatted(node.id(), options.timeoutSeconds, obstacle.get()));
             }
             if (!obstacle.get().equals(reportedObstacle)) {
                 reportedObstacle = obstacle.get();
@@ -121,7 +129,9 @@ final class NodeDrainer implements AutoCloseable {
     /** A site that has lost another node needs this one, so the drain ends until that node is back. */
     private Optional<String> renewDrain(ClusterConfig config) {
         Optional<String> shortfall = options.margin.findShortfall(config, node, monitor);
-        if (shortfall.isPresent()) {
+        if (shortfall.isEmpty()) {
+            marginNanos = System.nanoTime();
+        } else if (System.nanoTime() - marginNanos > SHORTFALL_TIMEOUT.toNanos()) {
             endDrain();
             return shortfall;
         }
@@ -129,7 +139,7 @@ final class NodeDrainer implements AutoCloseable {
                         ApiRequest.createRequest("PUT", DrainStatus.PATH), DrainStatus.class)
                 .pendingWork();
         return pendingWork.isEmpty()
-                ? Optional.empty()
+                ? shortfall
                 : Optional.of("Handing over: "
                         + String.join(
                                 ", ",

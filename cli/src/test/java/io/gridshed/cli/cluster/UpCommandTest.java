@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.gridshed.cli.operator.InProcessCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +16,7 @@ class UpCommandTest {
     private Path directory;
 
     @Test
-    void startsRestoredRegionWhoseConnectorAwaitsTheRebuild() throws IOException {
+    void startsRestoredRegionWhoseConnectorAwaitsTheRebuildAndRestartsALocalNode() throws IOException {
         try {
             runCommand("cluster up --regions north --center-nodes 1 --nodes-per-region 1 --base-port 0");
             runCommand("connector add relay --kind mqtt --process-count 1");
@@ -27,6 +28,12 @@ class UpCommandTest {
 
             runCommand("region rebuild north --old-nodes-retired --exemptions-reconciled");
             assertThat(runCommand("cluster up")).contains("relay-north-1 is ready");
+
+            Path processIdFile = directory.resolve("run/center-1.pid");
+            String processId = Files.readString(processIdFile);
+            assertThat(runCommand("cluster restart --site center --min-ready none"))
+                    .contains("center-1: Restarted");
+            assertThat(processIdFile).content().isNotEqualTo(processId);
         } finally {
             runCommand("cluster down");
         }

@@ -1,9 +1,9 @@
 package io.gridshed.client.http;
 
-import io.gridshed.client.config.ReloadingTrustManager;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.config.ReloadingTrustManager;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -15,7 +15,6 @@ import javax.net.SocketFactory;
 import okhttp3.Dns;
 import okhttp3.OkHttpClient;
 import okhttp3.Protocol;
-import okhttp3.tls.HandshakeCertificates;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that all HTTP clients share. */

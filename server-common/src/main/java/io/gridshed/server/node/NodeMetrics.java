@@ -39,12 +39,12 @@ public final class NodeMetrics {
                 gauges.forEach((name, getValue) -> Gauge.builder(name, () -> getValue.applyAsDouble(log.getStatus()))
                         .tags("site", context.node().site(), "log", logName)
                         .register(metrics)));
-        Supplier<Long> getExpirySeconds = TlsIdentity.followFiles(
+        Supplier<Number> getExpirySeconds = TlsIdentity.followFiles(
                 context.secrets().getNodeCertificateFile(context.node().id()),
                 context.secrets().getNodeKeyFile(context.node().id()),
                 identity ->
                         identity.chain().getFirst().getNotAfter().toInstant().getEpochSecond());
-        Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", getExpirySeconds::get)
+        Gauge.builder("gridshed.certificate.expiry.timestamp.seconds", getExpirySeconds)
                 .description("When the certificate that this process presents expires")
                 .register(metrics);
         Gauge.builder("gridshed.max.cluster.version", Release.THIS_VERSION::getMaxClusterVersion)
