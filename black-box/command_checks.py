@@ -250,5 +250,12 @@ def check_redirects(history: History) -> None:
             for other in history.commands[entry["device_id"]]
             if other["time"] < entry["time"] and list(get_number(other["command"])) == entry["request_number"]
         ]
-        if earlier and get_site(earlier[0]) == get_site(entry):
+        site = get_site(entry)
+        if not earlier or get_site(earlier[0]) != site:
+            continue
+        if any(get_site({"node_id": node_id}) != site for node_id in entry["listed_node_ids"]):
             history.check_case("P4 release before a redirect", not is_curtailment(earlier[0]), entry)
+        elif is_curtailment(earlier[0]) and (event_id := earlier[0]["command"]["event_id"]) in history.creates:
+            for request, effective_times in list_cancels(history, event_id):
+                is_before_cancel = entry["request_sent_time"] < effective_times.get(site, math.inf)
+                history.check_case("P4 no curtailment after a cancel", is_before_cancel, request, entry)

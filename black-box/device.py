@@ -224,6 +224,7 @@ class Device(ABC):
                 reply["result"],
                 host,
                 nodes=reply.get("nodes"),
+                listed_node_ids=[self.cluster.node_by_host.get(node[0]) for node in parse_nodes(reply.get("nodes") or "")],
                 held_command=self.held_command,
                 end_ms=self.end_ms,
                 request_sent_time=request["sent_time"],

@@ -140,7 +140,7 @@ final class RelayedMqttClient implements MqttClient {
                                 : DeviceAgent.NOT_OUTSTANDING);
             }
             sendToHome(agent -> home.receiveMessage(
-                    region, DeviceAgent.NOT_OUTSTANDING, () -> agent.receiveMessage(message, home.getDeviceMillis())));
+                    region, /* redirect= */ null, () -> agent.receiveMessage(message, home.getDeviceMillis())));
         }
 
         void sendToConnector(Runnable delivery) {

@@ -230,21 +230,32 @@ final class SimulatedHome extends HomeHardware {
         FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
         if (agent != null && message != null) {
             countArrival(message);
-            long redirectedMillis =
-                    message instanceof FromNode.SyncResponse response && response.reply() instanceof SyncReply.Redirect
-                            ? agent.findRequestSentMillis(response)
-                            : DeviceAgent.NOT_OUTSTANDING;
+            Redirect redirect = message instanceof FromNode.SyncResponse response
+                            && response.reply() instanceof SyncReply.Redirect reply
+                    ? new Redirect(
+                            agent.findRequestSentMillis(response),
+                            cluster.getCellProgram(reply.nodeList().getNodes().getFirst())
+                                    .process
+                                    .getHost()
+                                    .getSite())
+                    : null;
+            context.observer()
+                    .countCaseIf(
+                            redirect != null && !redirect.destination().equals(sender.getSite()),
+                            Coverage.DEVICE_REDIRECTED);
             DeviceAgent receiver = agent;
-            receiveMessage(
-                    sender.getSite(), redirectedMillis, () -> receiver.receiveMessage(message, getDeviceMillis()));
+            receiveMessage(sender.getSite(), redirect, () -> receiver.receiveMessage(message, getDeviceMillis()));
         }
     }
 
+    /** @param requestSentMillis when the device sent the request that the redirect answers */
+    record Redirect(long requestSentMillis, String destination) {}
+
     /** @param delivery passes the agent a message from {@code region} */
-    void receiveMessage(String region, long redirectedMillis, Runnable delivery) {
+    void receiveMessage(String region, @Nullable Redirect redirect, Runnable delivery) {
         DesiredState previousState = getAppliedState();
         delivery.run();
-        reportHeldCurtailment(region, previousState, redirectedMillis);
+        reportHeldCurtailment(region, previousState, redirect);
         if (!isRecordedAsOnline && !getAppliedState().equals(previousState)) {
             // The checkers take an applied command as proof of a working link.
             recordRow(DeviceLogKind.LINK_DOWN, null, 0);
@@ -276,8 +287,7 @@ final class SimulatedHome extends HomeHardware {
         network.sendToNode(this, node.host(), () -> cluster.getCellProgram(node), kind, datagram.toByteArray());
     }
 
-    /** @param redirectedMillis when the device sent the request that {@code region} has redirected, if it has */
-    private void reportHeldCurtailment(String region, DesiredState previousState, long redirectedMillis) {
+    private void reportHeldCurtailment(String region, DesiredState previousState, @Nullable Redirect redirect) {
         DesiredState state = getAppliedState();
         if (!state.isCurtailment()) {
             return;
@@ -286,13 +296,19 @@ final class SimulatedHome extends HomeHardware {
             commandingRegion = region;
             commandedMillis = getDeviceMillis();
             context.model().addApplication(new Curtailment(context.getNowMicros(), deviceId, state.eventId(), region));
-        } else if (redirectedMillis != DeviceAgent.NOT_OUTSTANDING
-                && redirectedMillis > commandedMillis
+        } else if (redirect != null
+                && redirect.requestSentMillis() != DeviceAgent.NOT_OUTSTANDING
+                && redirect.requestSentMillis() > commandedMillis
                 && region.equals(commandingRegion)
                 && isCurtailed()) {
-            context.model()
-                    .addRedirect(new Curtailment(
-                            clock.toReferenceMicros(redirectedMillis), deviceId, state.eventId(), region));
+            var curtailment = new Curtailment(
+                    clock.toReferenceMicros(redirect.requestSentMillis()), deviceId, state.eventId(), region);
+            if (redirect.destination().equals(region)) {
+                // A redirect within the cell leaves the curtailment in force, as a reply with it would.
+                context.model().addTransmission(curtailment);
+            } else {
+                context.model().addRedirect(curtailment);
+            }
         }
     }
 
@@ -308,9 +324,6 @@ final class SimulatedHome extends HomeHardware {
                     state.isCurtailment() && context.getNowMicros() > command.deliverByMillis() * 1000,
                     Coverage.CURTAILMENT_ARRIVED_AFTER_DELIVER_BY);
         }
-        observer.countCaseIf(
-                message instanceof FromNode.SyncResponse response && response.reply() instanceof SyncReply.Redirect,
-                Coverage.DEVICE_REDIRECTED);
     }
 
     private static @Nullable Command findCommand(@Nullable FromNode message) {
