@@ -51,10 +51,13 @@ final class ReleaseFixture {
         dataDirectory = directory.resolve("cluster");
         ClusterDirectory cluster = ClusterDirectory.locateCluster(dataDirectory);
         ClusterConfig stored = cluster.readConfig();
-        config = InProcessCluster.createConfig(
+        ClusterConfig layout = InProcessCluster.createConfig(
                 stored.regions().stream().map(RegionConfig::name).toList(),
                 stored.regions().getFirst().timeZone(),
                 stored.readingIntervalS());
+        // With the version of the logged topology, the file's ports count.
+        config = stored.withNodes(layout.nodes())
+                .withSettings(ClusterConfig.CENTER, layout.settings().get(ClusterConfig.CENTER));
         Files.delete(cluster.configFile());
         cluster.writeConfig(config);
         secrets = cluster.getSecrets();

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.replication.DurableFiles;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The archive that release 44df8a5a wrote restores, with the entries that follow its snapshots. */
+/** The archive that a release wrote restores, with the entries that follow its snapshots. */
 class ReleasedArchiveTest {
-    @Test
-    void restoresEverySite(@TempDir Path directory) throws Exception {
-        var fixture = new ReleaseFixture("44df8a5a", directory);
+    @ParameterizedTest
+    @ValueSource(strings = {"44df8a5a", "0.3.0"})
+    void restoresEverySite(String release, @TempDir Path directory) throws Exception {
+        var fixture = new ReleaseFixture(release, directory);
         DurableFiles.deleteTree(fixture.getDataDirectory().resolve("nodes"));
 
         var output = fixture.runCli("archive restore --site center,north,south");

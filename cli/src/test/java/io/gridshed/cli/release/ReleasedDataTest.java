@@ -24,11 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release stored opens whole, and gives the answers that the release gave. */
 @ParameterizedClass
-@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a"})
+@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a", "0.3.0"})
 class ReleasedDataTest {
-    /** The fixture of 44df8a5a has events in their rebound. A status has the present measurement only while it is fresh. */
+    /** The fixtures from 44df8a5a on have events in their rebound. A status has the present measurement only while it is fresh. */
     private static final Pattern PRESENT_MEASUREMENT = Pattern.compile(
-            "/v1/events/\\w+#(/regions/\\d+)?/(measured_mw|margin_mw|unobserved_mw|estimated_mw|settling_mw|silent_fraction|measurement_age_ms)");
+            "/v1/events/\\w+#(/regions/\\d+)?/(measured_mw|margin_mw|unobserved_mw|estimated_mw|settling_mw|silent_fraction|measurement_age_ms|unmeasured_regions/\\d+)");
+
+    /** Confirmations and reports are not stored, and a log grows at each start. */
+    private static final Pattern TRANSIENT_FIELD = Pattern.compile(
+            ".*/(unconfirmed_release_count|live/last_heard|live/power_kw|readings_index_by_region/\\w+)");
 
     @Parameter
     String release;
@@ -158,8 +162,8 @@ class ReleasedDataTest {
             for (int index = 0; index < expected.size(); index++) {
                 assertContains(actual.path(index), expected.get(index), pointer + "/" + index);
             }
-        } else if (!pointer.endsWith("/unconfirmed_release_count") // Confirmations are not stored.
-                && !(release.equals("44df8a5a")
+        } else if (!TRANSIENT_FIELD.matcher(pointer).matches()
+                && !(List.of("44df8a5a", "0.3.0").contains(release)
                         && PRESENT_MEASUREMENT.matcher(pointer).matches())) {
             assertThat(actual).as(pointer).isEqualTo(expected);
         }

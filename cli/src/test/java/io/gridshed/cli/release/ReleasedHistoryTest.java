@@ -40,7 +40,7 @@ class ReleasedHistoryTest {
     static Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a"})
+    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c", "44df8a5a", "0.3.0"})
     void reachesOneStateFromEverySnapshotOfTheRelease(String release) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + "-histories.zip"))) {
             List<Path> histories = MoreFiles.listFiles(archive.getPath("/"));
