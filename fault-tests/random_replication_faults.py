@@ -45,7 +45,6 @@ INITIAL_DEVICE_IDS = [f"initial-{index}" for index in range(50)]
 READINGS_HEADER = "device_id,interval_start,interval_seconds,energy_wh\n"
 RECOVERY_TIMEOUT_S = 180
 FAULT_WEIGHTS = {"restart_node": 3, "pause_node": 2, "erase_disk": 3, "roll_back_disk": 3, "replace_node": 1, "restart_site": 1}
-REPOSITORY = Path(__file__).resolve().parent.parent
 
 
 class RecoveryError(Exception):
@@ -233,8 +232,8 @@ def compute_digests(cluster, files):
     target = Path(cluster.launcher).parent / "cli/target"
     classpath = f"{target}/gridshed-cli.jar:{(target / 'classpath.txt').read_text().strip()}"
     java = Path(f"/proc/{next(iter(cluster.processes.values())).pid}/exe").readlink()
-    source = REPOSITORY / "cli/src/test/java/io/gridshed/cli/release/SnapshotDigest.java"
-    return subprocess.run([java, "-cp", classpath, source, *files], capture_output=True, text=True, check=True).stdout.split()
+    main_class = "io.gridshed.cli.deployment.SnapshotDigest"
+    return subprocess.run([java, "-cp", classpath, main_class, *files], capture_output=True, text=True, check=True).stdout.split()
 
 
 def compare_snapshots(cluster, site, log_name, file_name):

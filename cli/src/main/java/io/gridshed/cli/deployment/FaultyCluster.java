@@ -1,5 +1,6 @@
 package io.gridshed.cli.deployment;
 
+import java.nio.charset.StandardCharsets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.gridshed.cli.process.NodeProcesses;
@@ -27,6 +28,7 @@ public final class FaultyCluster implements AutoCloseable {
     private final Set<String> pausedNodeIds = ConcurrentHashMap.newKeySet();
     private final Set<String> unpoweredNodeIds = ConcurrentHashMap.newKeySet();
     private final List<String> crashedNodeIds = new ArrayList<>();
+    private @Nullable Path previousInstallation;
     private boolean isClosed;
 
     /** @param network null if the nodes dial each other directly, which rules out link faults and power cuts */
@@ -41,6 +43,30 @@ public final class FaultyCluster implements AutoCloseable {
 
     public ClusterConfig getConfig() {
         return config;
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    /** Makes every process start from {@code installation}, an unpacked distribution, until {@link #setRelease} changes that. */
+    public synchronized void installPreviousRelease(Path installation) throws IOException {
+        // Release 0.3.0 refuses the subject of a connector's certificate that this release has issued.
+        Process issuer = new ProcessBuilder(
+                        installation.resolve("bin/gridshed").toString(), "certificate", "issue", "--data-dir=" + directory.configFile().getParent())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(issuer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (issuer.onExit().join().exitValue() != 0) {
+            throw new IOException("The release in " + installation + " cannot issue the certificates: " + output);
+        }
+        previousInstallation = installation;
+        NodeProcesses.listProcessIds(config).forEach(id -> setRelease(id, ServerStep.Release.PREVIOUS));
+    }
+
+    /** Takes effect at the process's next start. */
+    public synchronized void setRelease(String processId, ServerStep.Release release) {
+        processes.setInstallation(processId, release == ServerStep.Release.PREVIOUS ? previousInstallation : null);
     }
 
     public NodeProcesses getProcesses() {

@@ -18,10 +18,12 @@ import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A scenario's cluster on this machine, with its delays and clock offsets. No node outlives this process. */
 public final class LocalDeployment implements Deployment {
@@ -47,6 +49,17 @@ public final class LocalDeployment implements Deployment {
     public static LocalDeployment startDeployment(
             Scenario scenario, ClusterDirectory directory, int basePort, Consumer<String> progressListener)
             throws IOException {
+        return startDeployment(scenario, directory, basePort, /* previousInstallation= */ null, progressListener);
+    }
+
+    /** @param previousInstallation the unpacked distribution of the previous release, on which the cluster then starts */
+    public static LocalDeployment startDeployment(
+            Scenario scenario,
+            ClusterDirectory directory,
+            int basePort,
+            @Nullable Path previousInstallation,
+            Consumer<String> progressListener)
+            throws IOException {
         var layout = new ClusterLayout(
                 scenario.getRegions(),
                 ZoneOffset.UTC,
@@ -57,6 +70,9 @@ public final class LocalDeployment implements Deployment {
         var connectors = new ScenarioConnectors(scenario);
         ClusterConfig config = connectors.addConnectors(
                 ScenarioSettings.applySettings(scenario, layout.createLocalConfig(basePort, connectors.countPorts())));
+        if (previousInstallation != null) {
+            config = config.withFormatVersion(1);
+        }
         boolean isProxied = needsProxies(scenario);
         if (isProxied) {
             config = ServerNetwork.assignHostNames(config);
@@ -70,6 +86,9 @@ public final class LocalDeployment implements Deployment {
                 : null;
         var deployment = new LocalDeployment(directory, new FaultyCluster(directory, config, network));
         try {
+            if (previousInstallation != null) {
+                deployment.cluster.installPreviousRelease(previousInstallation);
+            }
             deployment.startNodes(scenario, progressListener);
             return deployment;
         } catch (IOException | RuntimeException e) {

@@ -36,6 +36,7 @@ public final class ServerStepRunner {
     private final ClusterConfig config;
     private final ClusterMonitor monitor;
     private final HistoryWriter history;
+    private final UpgradeSteps upgradeSteps;
     private final Consumer<String> progressListener;
     private final Map<String, List<String>> nodeIdsBySavedName = new ConcurrentHashMap<>();
 
@@ -45,6 +46,7 @@ public final class ServerStepRunner {
         this.config = cluster.getConfig();
         this.monitor = monitor;
         this.history = history;
+        upgradeSteps = new UpgradeSteps(cluster, monitor, progressListener);
         this.progressListener = progressListener;
     }
 
@@ -92,6 +94,22 @@ public final class ServerStepRunner {
                 startedCallback.run();
                 recordReadiness(nodeIds);
             }
+            case ServerStep.ChangeRelease(var _, ServerStep.Release release) ->
+                upgradeSteps.changeRelease(nodeIds, release, (id, stoppedMicros) -> {
+                    recordFault(stoppedMicros, ServerStep.CUT_POWER, List.of(id), List.of(), "sigterm");
+                    long restartedMicros = ReferenceClock.getMicros();
+                    cluster.startNode(id);
+                    recordFault(
+                            restartedMicros,
+                            ServerStep.RESTART,
+                            List.of(id),
+                            List.of(),
+                            EnumNames.formatConstant(release));
+                    recordReadiness(List.of(id));
+                });
+            case ServerStep.FinalizeUpgrade(boolean isRefusalExpected) ->
+                upgradeSteps.finalizeUpgrade(isRefusalExpected);
+            case ServerStep.CompareReplicas _ -> upgradeSteps.compareReplicas(nodeIds);
             case ServerStep.StepClock(var _, double offsetSeconds) -> {
                 nodeIds.forEach(id -> cluster.getClocks().stepClock(id, Math.round(offsetSeconds * 1000)));
                 recordFault(startedMicros, ServerStep.STEP_CLOCK, nodeIds, List.of(), Double.toString(offsetSeconds));

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts, finds and stops the server processes of a cluster on this machine. A file under {@code run/} names each
@@ -37,9 +39,16 @@ public final class NodeProcesses {
     /** Holds each child's standard input open; a garbage-collected {@link Process} would close it. */
     private final Map<String, Process> children = new ConcurrentHashMap<>();
 
+    private final Map<String, Path> installationByNodeId = new ConcurrentHashMap<>();
+
     public NodeProcesses(ClusterDirectory directory, int nodeCount) {
         this.directory = directory;
         this.nodeCount = nodeCount;
+    }
+
+    /** @param installation the unpacked distribution from which the node starts from now on, or null for this process's code */
+    public void setInstallation(String nodeId, @Nullable Path installation) {
+        installationByNodeId.compute(nodeId, (_, _) -> installation);
     }
 
     /**
@@ -50,12 +59,16 @@ public final class NodeProcesses {
     public void startNode(String nodeId, boolean isSupervised, List<String> extraJavaOptions) throws IOException {
         Files.createDirectories(directory.resolvePath("logs"));
         Files.createDirectories(directory.resolvePath("run"));
+        Path installation = installationByNodeId.get(nodeId);
+        Path script = installation == null
+                ? extractResource(nodeId, "run-server.sh")
+                : installation.resolve("bin/run-server.sh");
         List<String> command = new ArrayList<>();
         if (!isSupervised) {
             // The node shares the caller's terminal, whose Ctrl-C or hangup would stop it too.
             command.addAll(List.of("bash", "-c", "trap '' INT HUP && exec \"$@\"", "bash"));
         }
-        command.addAll(List.of("bash", extractResource(nodeId, "run-server.sh").toString()));
+        command.addAll(List.of("bash", script.toString()));
         command.addAll(MachineShare.createForThisMachine(nodeCount)
                 .getJavaOptions(extractResource(nodeId, "compiler-directives.json")));
         command.addAll(extraJavaOptions);
@@ -75,6 +88,17 @@ public final class NodeProcesses {
         environment.put("JAVA_HOME", System.getProperty("java.home"));
         environment.put("CLASSPATH", System.getProperty("java.class.path"));
         environment.put("GRIDSHED_JAVA_OPTIONS", environment.getOrDefault("GRIDSHED_SERVER_JAVA_OPTIONS", ""));
+        if (installation != null) {
+            environment.put(
+                    "CLASSPATH",
+                    MoreFiles.listFiles(installation.resolve("lib")).stream()
+                            .map(Path::toString)
+                            .sorted()
+                            .collect(Collectors.joining(":")));
+            environment.computeIfPresent(
+                    "GRIDSHED_CACHE_DIR",
+                    (_, _) -> installation.resolve("cache").toString());
+        }
         Process process = builder.start();
         children.put(nodeId, process);
         Files.writeString(getProcessIdFile(nodeId), process.pid() + "\n");

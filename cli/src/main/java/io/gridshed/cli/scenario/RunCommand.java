@@ -8,6 +8,7 @@ import io.gridshed.client.config.NodePort;
 import io.gridshed.files.format.Checks;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;
@@ -15,8 +16,11 @@ import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioConnectors;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.runner.SimulatorWarmUp;
+import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
+import io.gridshed.simulator.scenario.Step;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -75,6 +79,12 @@ final class RunCommand implements Callable<Integer> {
     private int basePort;
 
     @Option(
+            names = "--previous-release",
+            paramLabel = "DIR",
+            description = "Start the cluster from this unpacked distribution, for a timeline with change_release.")
+    private @Nullable Path previousInstallation;
+
+    @Option(
             names = "--shard",
             converter = ShardConverter.class,
             paramLabel = "I/N",
@@ -94,6 +104,7 @@ final class RunCommand implements Callable<Integer> {
                 ScenarioFiles.readScenario(file, new ScenarioFiles.Overrides(seed, deviceCount, valuesByKey));
         Consumer<String> progress = command.commandLine().getErr()::println;
         checkShard();
+        checkPreviousRelease(resolved.scenario());
         int warmUpPort = basePort == 0
                 ? 0
                 : basePort
@@ -111,7 +122,12 @@ final class RunCommand implements Callable<Integer> {
                 outputDirectory,
                 progress);
         try (Deployment deployment = dataDirectory == null
-                ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, basePort, progress)
+                ? LocalDeployment.startDeployment(
+                        resolved.scenario(),
+                        localDirectory,
+                        basePort,
+                        previousInstallation == null ? null : previousInstallation.toRealPath(),
+                        progress)
                 : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {
             new ScenarioRunner(resolved.scenario(), deployment, shard, progress).recordHistory(outputDirectory, () -> {
                 warmUp.awaitCompletion();
@@ -139,6 +155,23 @@ final class RunCommand implements Callable<Integer> {
         } catch (DateTimeParseException e) {
             throw new InvalidInputException("The start time '" + line + "' is not like 2027-07-01T16:00:00Z", e);
         }
+    }
+
+    private void checkPreviousRelease(Scenario scenario) {
+        if (previousInstallation == null) {
+            Checks.checkInput(
+                    dataDirectory != null
+                            || scenario.timeline().stream()
+                                    .noneMatch(step ->
+                                            step.action() instanceof Step.OnServers(ServerStep.ChangeRelease _)),
+                    "The action change_release needs --previous-release");
+            return;
+        }
+        Checks.checkInput(dataDirectory == null, "--previous-release cannot be used with --data-dir");
+        Checks.checkInput(
+                Files.exists(previousInstallation.resolve("bin/run-server.sh")),
+                "--previous-release=" + previousInstallation
+                        + " is no unpacked distribution, since it lacks bin/run-server.sh");
     }
 
     private void checkShard() {

@@ -12,6 +12,7 @@ import io.gridshed.cell.control.ControlStateMachine;
 import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.cli.deployment.SnapshotDigest;
 import io.gridshed.proto.cell.ControlEntry;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.registry.format.Bitmaps;

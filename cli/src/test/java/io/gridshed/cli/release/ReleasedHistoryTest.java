@@ -9,6 +9,7 @@ import io.gridshed.cell.control.ControlStateMachine;
 import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.cli.deployment.SnapshotDigest;
 import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.StateMachine;

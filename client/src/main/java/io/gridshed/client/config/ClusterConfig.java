@@ -217,6 +217,10 @@ public record ClusterConfig(
                 formatVersion, readingIntervalS, regions, cells, newNodes, settings, connectors, topologyVersion);
     }
 
+    public ClusterConfig withFormatVersion(int newVersion) {
+        return new ClusterConfig(newVersion, readingIntervalS, regions, cells, nodes, settings, connectors, topologyVersion);
+    }
+
     public ClusterConfig withConnectors(List<ConnectorConfig> newConnectors) {
         return new ClusterConfig(
                 formatVersion, readingIntervalS, regions, cells, nodes, settings, newConnectors, topologyVersion);

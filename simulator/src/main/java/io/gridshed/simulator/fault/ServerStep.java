@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.gridshed.client.config.ClusterConfig;
 import java.util.List;
 
 /** A timeline action on server processes or on the links between them. */
@@ -19,7 +20,10 @@ import java.util.List;
     @JsonSubTypes.Type(value = ServerStep.Pause.class, name = ServerStep.PAUSE),
     @JsonSubTypes.Type(value = ServerStep.Resume.class, name = ServerStep.RESUME),
     @JsonSubTypes.Type(value = ServerStep.Restart.class, name = ServerStep.RESTART),
-    @JsonSubTypes.Type(value = ServerStep.StepClock.class, name = ServerStep.STEP_CLOCK)
+    @JsonSubTypes.Type(value = ServerStep.StepClock.class, name = ServerStep.STEP_CLOCK),
+    @JsonSubTypes.Type(value = ServerStep.ChangeRelease.class, name = "change_release"),
+    @JsonSubTypes.Type(value = ServerStep.FinalizeUpgrade.class, name = "finalize_upgrade"),
+    @JsonSubTypes.Type(value = ServerStep.CompareReplicas.class, name = "compare_replicas")
 })
 public sealed interface ServerStep {
     String PARTITION_LINK = "partition_link";
@@ -138,6 +142,34 @@ public sealed interface ServerStep {
             ServerSelector servers,
             @JsonProperty("offset_s") double offsetSeconds) implements OnServers {
         public StepClock {
+            checkPresent("servers", servers);
+        }
+    }
+
+    enum Release {
+        PREVIOUS,
+        CURRENT
+    }
+
+    /** Restarts the processes on {@code release}, one of each site at a time, each once its whole site is ready. */
+    record ChangeRelease(ServerSelector servers, Release release) implements OnServers {
+        public ChangeRelease {
+            checkPresent("servers", servers);
+            checkPresent("release", release);
+        }
+    }
+
+    /** Fails the run unless the center refuses the finalization if and only if {@code isRefusalExpected}. */
+    record FinalizeUpgrade(boolean isRefusalExpected) implements OnServers {
+        @Override
+        public ServerSelector servers() {
+            return ServerSelector.ofName(ClusterConfig.CENTER);
+        }
+    }
+
+    /** Fails the run if the voters of a log have different states at one index. */
+    record CompareReplicas(ServerSelector servers) implements OnServers {
+        public CompareReplicas {
             checkPresent("servers", servers);
         }
     }

@@ -1,7 +1,8 @@
-package io.gridshed.cli.release;
+package io.gridshed.cli.deployment;
 
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -15,6 +16,7 @@ import io.gridshed.proto.cell.StoredEvent;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.EventRecord;
 import io.gridshed.proto.center.SnapshotRecord;
+import io.gridshed.proto.readings.ReadingsSnapshot;
 import io.gridshed.proto.store.KeyValue;
 import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.registry.store.TableId;
@@ -30,7 +32,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Prints one hash per argument, a {@code center.pb} or {@code region-state.pb}. It covers the record store beside the file. Equal states have equal hashes. */
+/** Hashes the snapshot of a log, so that equal states have equal hashes. */
 public final class SnapshotDigest {
     private static final int COLUMN_PAGE_SIZE = 16_384;
     private static final Set<String> BITMAP_FIELDS =
@@ -51,32 +53,41 @@ public final class SnapshotDigest {
 
     private SnapshotDigest() {}
 
+    /** Prints the digest of each argument. */
     public static void main(String[] arguments) throws IOException {
         for (String argument : arguments) {
-            Parser<? extends Message> parser =
-                    argument.endsWith("center.pb") ? SnapshotRecord.parser() : SnapshotPart.parser();
-            Hasher hasher = Hashing.sha256().newHasher();
-            try (InputStream input = Files.newInputStream(Path.of(argument))) {
-                for (Message part; (part = parser.parseDelimitedFrom(input)) != null; ) {
-                    // The text format sorts the keys of maps.
-                    normalizeMessage(part).map(Message::toString).forEach(hasher::putUnencodedChars);
-                }
-            }
-            RecordStorage.IN_MEMORY
-                    .restoreStore(Path.of(argument)
-                            .toAbsolutePath()
-                            .resolveSibling(".")
-                            .normalize())
-                    .captureEntries()
-                    .flatMap(SnapshotDigest::normalizeMessage)
-                    .map(Message::toString)
-                    .forEachOrdered(hasher::putUnencodedChars);
-            System.out.println(hasher.hash());
+            System.out.println(computeDigest(Path.of(argument)));
         }
     }
 
+    /** @param file a {@code center.pb} or a {@code region-state.pb}, with its record store beside it */
+    static HashCode computeDigest(Path file) throws IOException {
+        Parser<? extends Message> parser = file.endsWith("center.pb") ? SnapshotRecord.parser() : SnapshotPart.parser();
+        Hasher hasher = Hashing.sha256().newHasher();
+        try (InputStream input = Files.newInputStream(file)) {
+            for (Message part; (part = parser.parseDelimitedFrom(input)) != null; ) {
+                // The text format sorts the keys of maps.
+                normalizeMessage(part).map(Message::toString).forEach(hasher::putUnencodedChars);
+            }
+        }
+        RecordStorage.IN_MEMORY
+                .restoreStore(file.toAbsolutePath().resolveSibling(".").normalize())
+                .captureEntries()
+                .flatMap(SnapshotDigest::normalizeMessage)
+                .map(Message::toString)
+                .forEachOrdered(hasher::putUnencodedChars);
+        return hasher.hash();
+    }
+
+    /** @param file the {@code state} of a readings snapshot. The segments beside it depend on when the replica has flushed. */
+    static HashCode computeReadingsDigest(Path file) throws IOException {
+        return Hashing.sha256()
+                .hashUnencodedChars(
+                        ReadingsSnapshot.parseFrom(Files.readAllBytes(file)).toString());
+    }
+
     /** Gives equal values one encoding: a bitmap has several, and a column page has three widths or is absent. */
-    static Stream<Message> normalizeMessage(Message message) {
+    public static Stream<Message> normalizeMessage(Message message) {
         if (message instanceof KeyValue entry) {
             Parser<? extends Message> parser =
                     PARSERS_BY_PREFIX.get(entry.getKey().byteAt(0));
@@ -101,7 +112,7 @@ public final class SnapshotDigest {
             }
             return normalized.getValuesCount() == 0 ? Stream.empty() : Stream.of(normalized.build());
         }
-        Message.Builder normalized = message.newBuilderForType();
+        Message.Builder normalized = message.newBuilderForType().setUnknownFields(message.getUnknownFields());
         for (Map.Entry<FieldDescriptor, Object> entry : message.getAllFields().entrySet()) {
             FieldDescriptor field = entry.getKey();
             if (entry.getValue() instanceof Message child) {
