@@ -383,6 +383,11 @@ public final class CenterState {
 
     /** Completes a restored state from the regions' cells, before a new log starts from it. */
     public void recoverFromCells(CenterRecovery.Inputs inputs) {
+        // A cell's state may have what only its version can hold.
+        inputs.cells()
+                .values()
+                .forEach(cell ->
+                        version.advanceVersion(cell.getClusterVersion(), this::convertVersion5, this::convertVersion6));
         inputs.cells().keySet().forEach(this::addRegion);
         new CenterRecovery(this, inputs).mergeCells();
     }

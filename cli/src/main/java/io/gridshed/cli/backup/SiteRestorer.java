@@ -225,10 +225,6 @@ final class SiteRestorer {
             }
         }
         checkCenterHasHistory();
-        // A cell's state may have what only its version can hold.
-        cells.values()
-                .forEach(cell ->
-                        LogMigrations.applyCheckpoint(LogKind.CENTER, center, lastIndex, cell.getClusterVersion()));
         // As in a return to a backup, whose regions can be newer than its center, every cell is then rebuilt.
         boolean losesArchivedChanges = source.acceptsDataLoss()
                 && restoredSites.containsAll(config.getSiteNames())

@@ -1,6 +1,5 @@
 package io.gridshed.cli.deployment;
 
-import java.nio.charset.StandardCharsets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.gridshed.cli.process.NodeProcesses;
@@ -8,6 +7,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fault.ServerStep;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,7 +53,10 @@ public final class FaultyCluster implements AutoCloseable {
     public synchronized void installPreviousRelease(Path installation) throws IOException {
         // Release 0.3.0 refuses the subject of a connector's certificate that this release has issued.
         Process issuer = new ProcessBuilder(
-                        installation.resolve("bin/gridshed").toString(), "certificate", "issue", "--data-dir=" + directory.configFile().getParent())
+                        installation.resolve("bin/gridshed").toString(),
+                        "certificate",
+                        "issue",
+                        "--data-dir=" + directory.configFile().getParent())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(issuer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

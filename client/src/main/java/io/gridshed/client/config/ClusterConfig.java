@@ -218,7 +218,8 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withFormatVersion(int newVersion) {
-        return new ClusterConfig(newVersion, readingIntervalS, regions, cells, nodes, settings, connectors, topologyVersion);
+        return new ClusterConfig(
+                newVersion, readingIntervalS, regions, cells, nodes, settings, connectors, topologyVersion);
     }
 
     public ClusterConfig withConnectors(List<ConnectorConfig> newConnectors) {

@@ -9,6 +9,7 @@ import io.gridshed.client.auth.Principal;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.UpgradeStatus;
 import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
@@ -80,6 +81,9 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     final ApiResponse handleCall(ApiCall call, String idempotencyKey) {
         if (!getMainLog().awaitReady().isDone()) {
             return ApiResponse.NOT_CAUGHT_UP;
+        }
+        if (process.isPreviousRelease() && call.path().startsWith(UpgradeStatus.PATH)) {
+            return new ApiResponse("", ProblemType.NOT_FOUND.createProblem("The previous release lacks the route"));
         }
         Route route = getRoutes().stream()
                 .filter(candidate -> candidate.method().equals(call.method())

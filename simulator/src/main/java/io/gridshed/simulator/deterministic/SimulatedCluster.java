@@ -80,7 +80,7 @@ final class SimulatedCluster implements RpcNetwork {
         for (String region : REGIONS) {
             List<Host> hosts = createHosts(region);
             LogGroup controlLog = createLog(region + "-control", hosts, root);
-            controlLog.setCommitListener(
+            controlLog.addCommitListener(
                     new ControlLogObserver(region, context, () -> getCellState(region))::observeEntry);
             LogGroup readingsLog = createLog(region + "-readings", hosts, root);
             for (Host host : hosts) {

@@ -46,7 +46,7 @@ final class SimulatedConfiguration {
         }
         int delaySeconds = parameters.hasResults() ? parameters.resultDelaySeconds() : SECONDS_PER_DAY;
         return new ClusterConfig(
-                        ClusterConfig.FORMAT_VERSION,
+                        parameters.hasUpgrade() ? 1 : ClusterConfig.FORMAT_VERSION,
                         SimulationParameters.READING_INTERVAL_SECONDS,
                         SimulatedCluster.REGIONS.stream()
                                 .map(region -> new RegionConfig(region, ZoneOffset.UTC, List.of()))

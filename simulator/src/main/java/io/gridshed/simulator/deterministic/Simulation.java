@@ -101,6 +101,10 @@ public final class Simulation {
 
     private void runPhases() throws IOException {
         List<SimulatedHome> homes = homeNetwork.getHomes();
+        Optional<RollingUpgrade> upgrade = context.parameters().hasUpgrade()
+                ? Optional.of(new RollingUpgrade(context, cluster, operator, homes))
+                : Optional.empty();
+        upgrade.ifPresent(RollingUpgrade::startUpgrade);
         cluster.listServers().forEach(SimulatedServer::startProcess);
         Map<String, List<SimulatedHome>> homesByRegion = Maps.toMap(SimulatedCluster.REGIONS, this::createHomes);
         // The first few homes are the preferred subjects of requests, and should be of both regions.
@@ -125,7 +129,8 @@ public final class Simulation {
 
         context.observer().writeTrace(() -> "Faults stop");
         var checker = new ConvergenceChecker(context, cluster, operator, homes, equipment.getEquipment());
-        boolean isConverged = awaitCompletion(checker::findUnfinishedWork);
+        boolean isConverged = awaitCompletion(
+                () -> checker.findUnfinishedWork().or(() -> upgrade.flatMap(RollingUpgrade::findLaggingLog)));
         var recorder = new FinalStateRecorder(context, cluster, homes);
         recorder.recordReadings();
         if (isConverged) {

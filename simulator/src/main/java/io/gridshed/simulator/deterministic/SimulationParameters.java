@@ -15,6 +15,7 @@ import java.util.List;
  * @param senderPauseProbability the share of the RPCs with a change whose sender pauses before it writes them
  * @param resultDelaySeconds the time from an event's window to its first result version, and between versions
  * @param hasOneBusyDevice whether most requests for devices name the same one
+ * @param hasUpgrade whether the cluster starts at version 6, with some nodes on the previous release
  * @param answersPendingEarly whether the center waits only a second for a registry change to be delivered
  * @param hasConnectors whether every other home uses an MQTT connector, and there are chargers too
  * @param hasApprovals whether large events need a second person
@@ -39,6 +40,7 @@ record SimulationParameters(
         double senderPauseProbability,
         int resultDelaySeconds,
         boolean hasOneBusyDevice,
+        boolean hasUpgrade,
         boolean answersPendingEarly,
         boolean hasConnectors,
         boolean hasApprovals,
@@ -68,6 +70,7 @@ record SimulationParameters(
                 random.drawRate(0.2),
                 random.nextInt(5, 60),
                 random.drawBoolean(0.3),
+                seed % 3 == 2,
                 random.drawBoolean(0.3),
                 seed % 8 == 3,
                 seed % 16 == 5,

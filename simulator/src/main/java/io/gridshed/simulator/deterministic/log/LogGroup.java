@@ -76,8 +76,8 @@ public final class LogGroup {
     }
 
     /** {@code listener} receives each entry with its result, when the first replica has applied it. */
-    public void setCommitListener(BiConsumer<byte[], AppliedEntry> listener) {
-        commitListener = listener;
+    public void addCommitListener(BiConsumer<byte[], AppliedEntry> listener) {
+        commitListener = commitListener.andThen(listener);
     }
 
     /** Sets the state to which {@link #loseDisk} rolls back. */

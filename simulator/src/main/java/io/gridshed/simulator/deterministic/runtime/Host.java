@@ -20,6 +20,7 @@ public final class Host implements TimeSource {
     private final Set<Host> unreachableHosts = new HashSet<>();
     private long wallClockErrorMillis;
     private long slownessMicros;
+    private boolean hasPreviousRelease;
 
     /** @param latencyMicros the mean delay of a message from this host */
     public Host(String id, String site, long latencyMicros, EventQueue queue, SeededRandom random) {
@@ -86,5 +87,14 @@ public final class Host implements TimeSource {
                 + spikeMicros
                 + drawSlownessMicros()
                 + destination.drawSlownessMicros();
+    }
+
+    /** Returns whether the host's next process is one of the previous release. */
+    public boolean hasPreviousRelease() {
+        return hasPreviousRelease;
+    }
+
+    public void installRelease(boolean isPrevious) {
+        hasPreviousRelease = isPrevious;
     }
 }

@@ -4,6 +4,8 @@ package io.gridshed.simulator.deterministic.runtime;
 public enum Invariant {
     APPROVAL_THRESHOLD,
     APPROVER_IDENTITY,
+    PREVIOUS_FORMAT_KEPT,
+    FINALIZED_WITH_EVERY_NODE,
     HOME_IN_ONE_ARM,
     CURTAILMENT_IN_PERIOD,
     REST_BETWEEN_EVENTS,

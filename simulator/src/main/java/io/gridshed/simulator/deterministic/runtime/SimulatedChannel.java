@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.server.rpc.UnknownMethodRegistry;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -55,6 +56,8 @@ final class SimulatedChannel extends Channel {
         /** Null once the call is closed. */
         private @Nullable Listener<R> listener;
 
+        private boolean usesPreviousSchema;
+
         ClientSide(MethodDescriptor<Q, R> method, Executor executor) {
             this.method = method;
             this.executor = executor;
@@ -82,6 +85,14 @@ final class SimulatedChannel extends Channel {
         @SuppressWarnings("unchecked") // The name of a method determines its types.
         private void writeRequest(Q request) {
             RpcEndpoint server = network.getEndpoint(nodeId);
+            usesPreviousSchema = client.isPreviousRelease() || server.process().isPreviousRelease();
+            if (usesPreviousSchema && !PreviousSchema.hasMethod(method.getFullMethodName())) {
+                Status status = UnknownMethodRegistry.createStatus(nodeId, method.getFullMethodName());
+                client.sendMessage(
+                        server.process(),
+                        () -> server.process().sendMessage(client, () -> closeCall(List.of(), status)));
+                return;
+            }
             var definition = (ServerMethodDefinition<Q, R>)
                     requireNonNull(server.methods().get(method.getFullMethodName()));
             client.sendMessage(
@@ -90,7 +101,7 @@ final class SimulatedChannel extends Channel {
                         ServerCall.Listener<Q> handler = definition
                                 .getServerCallHandler()
                                 .startCall(new ServerSide<>(this, server.process()), new Metadata());
-                        handler.onMessage(request);
+                        handler.onMessage(convertMessage(request));
                         handler.onHalfClose();
                     }));
         }
@@ -104,6 +115,10 @@ final class SimulatedChannel extends Channel {
         @Override
         public void cancel(@Nullable String message, @Nullable Throwable cause) {
             closeCall(List.of(), Status.CANCELLED);
+        }
+
+        <T> T convertMessage(T message) {
+            return usesPreviousSchema ? PreviousSchema.removeNewFields(message) : message;
         }
 
         void deliverResponse(R response) {
@@ -147,7 +162,7 @@ final class SimulatedChannel extends Channel {
 
         @Override
         public void sendMessage(R message) {
-            responses.add(message);
+            responses.add(caller.convertMessage(message));
             if (deadlineMicros == NO_DEADLINE) {
                 transmitResponses();
             }

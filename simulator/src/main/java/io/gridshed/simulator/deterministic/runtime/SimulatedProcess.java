@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
  */
 public final class SimulatedProcess implements TimedWaiter {
     private final Host host;
+    private final boolean isPreviousRelease;
     /** Holds the threads. Unlike the JVM's own thread container, it lets blocked threads be collected with it. */
     private final Executor threads;
 
@@ -29,6 +30,7 @@ public final class SimulatedProcess implements TimedWaiter {
 
     public SimulatedProcess(Host host) {
         this.host = host;
+        isPreviousRelease = host.hasPreviousRelease();
         threads = Executors.newThreadPerTaskExecutor(getThreadFactory());
     }
 
@@ -53,6 +55,11 @@ public final class SimulatedProcess implements TimedWaiter {
 
     public long getTrueMicros() {
         return host.queue.getNowMicros();
+    }
+
+    /** Such a process runs the present code, but its calls have only the methods and fields of {@link PreviousSchema}. */
+    public boolean isPreviousRelease() {
+        return isPreviousRelease;
     }
 
     public boolean isKilled() {
