@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Performs the steps of a rolling upgrade on a local cluster, as an operator would. Thread-safe. */
 record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<String> progressListener) {
@@ -59,7 +60,10 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
             if (isRefusalExpected) {
                 throw new IOException("finalize_upgrade has is_refusal_expected, but gave " + status);
             }
-            progressListener.accept("finalize_upgrade " + status.sites());
+            progressListener.accept("finalize_upgrade "
+                    + status.sites().stream()
+                            .map(site -> site.name() + "=" + site.clusterVersion())
+                            .collect(Collectors.joining(", ", "{", "}")));
         } catch (ProblemException e) {
             if (!isRefusalExpected || !e.getProblem().hasType(ProblemType.REFUSED)) {
                 throw new IOException("finalize_upgrade failed: " + e.getMessage(), e);
