@@ -4,7 +4,7 @@ Usage: python3 rolling_upgrade.py LAUNCHER PREVIOUS_DISTRIBUTION OUTPUT_DIRECTOR
 
 cli/src/test/fixtures/build-previous-release.sh prints PREVIOUS_DISTRIBUTION. The center and two regions have six voters each, and the
 regions have OCPP connectors. A stepped event runs throughout, and a further event or its cancel is sent every few seconds. Exits with 1 if
-a request is not acknowledged, reach time exceeds its limit, replicas differ, or the history has a violation. It takes about 15 minutes.
+a request is not acknowledged, reach time exceeds its limit, replicas differ, or the history has a violation. It takes about 17 minutes.
 """
 
 import argparse
@@ -48,7 +48,7 @@ def list_upgrade_steps(fault):
     refusal = {"action": "finalize_upgrade", "is_refusal_expected": True}
     steps = [change_nodes("current", {"zone": "a"}), comparison, refusal]
     steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [refusal, change_connectors("current"), comparison]
-    steps += [change_connectors("previous"), change_nodes("previous", {"zone": "a"}), comparison]
+    steps += [change_connectors("previous"), {**change_nodes("previous", {"zone": "a"}), "should_drain": True}, comparison]
     steps += [change_nodes("previous", {"zone": zone}) for zone in "bc"] + [comparison]
     steps += [change_nodes("current", {"zone": "a"}), *list_fault_steps(fault)]
     steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [comparison, change_connectors("current")]
@@ -137,7 +137,7 @@ def main():
     parser.add_argument("--fault", choices=("zone", "cut-off"))
     parser.add_argument("--device-count", type=int, default=20_000)
     parser.add_argument(
-        "--duration-s", type=int, default=780, help="The time for which requests are sent; the upgrade must end within it"
+        "--duration-s", type=int, default=900, help="The time for which requests are sent; the upgrade must end within it"
     )
     options = parser.parse_args()
 

@@ -12,6 +12,7 @@ import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.registry.format.EnumNames;
 import io.gridshed.server.log.LogRoutes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Drains one node through its API, while its site can spare it. */
-final class NodeDrainer implements AutoCloseable {
+public final class NodeDrainer implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     /** Outlasts an election, during which no node is ready. */
@@ -53,6 +54,17 @@ final class NodeDrainer implements AutoCloseable {
         this.options = options;
         this.progressListener = progressListener;
         client = OperatorClient.connectToSite(directory, List.of(node), OperatorClient.DEFAULT_RETRY_TIMEOUT);
+    }
+
+    /** Returns once {@code node} has drained, as {@code cluster restart} does by default. The caller stops the node. */
+    public static void drainWithDefaults(
+            ClusterDirectory directory, NodeConfig node, ClusterMonitor monitor, Consumer<String> progressListener)
+            throws IOException {
+        try (var drainer = new NodeDrainer(directory, node, monitor, new DrainOptions(), progressListener)) {
+            var _ = drainer.drainNode(directory.readConfig(), () -> false);
+        } catch (StoppedException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     /** Waits until the site can spare the node. {@code config} is as in {@link SiteMargin#findShortfall}. */

@@ -94,8 +94,8 @@ public final class ServerStepRunner {
                 startedCallback.run();
                 recordReadiness(nodeIds);
             }
-            case ServerStep.ChangeRelease(var _, ServerStep.Release release) ->
-                upgradeSteps.changeRelease(nodeIds, release, (id, stoppedMicros) -> {
+            case ServerStep.ChangeRelease change ->
+                upgradeSteps.changeRelease(nodeIds, change, (id, stoppedMicros) -> {
                     recordFault(stoppedMicros, ServerStep.CUT_POWER, List.of(id), List.of(), "sigterm");
                     long restartedMicros = ReferenceClock.getMicros();
                     cluster.startNode(id);
@@ -104,7 +104,7 @@ public final class ServerStepRunner {
                             ServerStep.RESTART,
                             List.of(id),
                             List.of(),
-                            EnumNames.formatConstant(release));
+                            EnumNames.formatConstant(change.release()));
                     recordReadiness(List.of(id));
                 });
             case ServerStep.FinalizeUpgrade(boolean isRefusalExpected) ->

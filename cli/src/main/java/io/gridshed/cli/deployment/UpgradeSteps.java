@@ -2,6 +2,7 @@ package io.gridshed.cli.deployment;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import io.gridshed.cli.cluster.NodeDrainer;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
@@ -37,8 +38,8 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
         void startProcess(String processId, long stoppedMicros) throws IOException;
     }
 
-    /** Returns when every process of {@code processIds} is ready on {@code release}. */
-    void changeRelease(List<String> processIds, ServerStep.Release release, ProcessStarter starter) {
+    /** Returns when every process of {@code processIds} is ready on its new release. */
+    void changeRelease(List<String> processIds, ServerStep.ChangeRelease change, ProcessStarter starter) {
         ClusterConfig config = cluster.getConfig();
         Multimaps.index(
                         processIds,
@@ -48,7 +49,7 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
                 .values()
                 .stream()
                 .map(siteIds -> CompletableFuture.runAsync(
-                        () -> siteIds.forEach(id -> restartProcess(id, release, starter)),
+                        () -> siteIds.forEach(id -> restartProcess(id, change, starter)),
                         task -> Thread.ofPlatform().daemon().start(task)))
                 .toList()
                 .forEach(Futures::awaitResult);
@@ -85,17 +86,21 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
         }
     }
 
-    private void restartProcess(String processId, ServerStep.Release release, ProcessStarter starter) {
+    private void restartProcess(String processId, ServerStep.ChangeRelease change, ProcessStarter starter) {
         Optional<NodeConfig> node = cluster.getConfig().findNode(processId);
         try {
             if (node.isPresent()) {
                 awaitReadiness(Lists.transform(
                         cluster.getConfig().getSiteNodes(node.get().site()), NodeConfig::id));
-                drainNode(node.get());
+                if (change.shouldDrain()) {
+                    NodeDrainer.drainWithDefaults(cluster.getDirectory(), node.get(), monitor, progressListener);
+                } else {
+                    transferLeadership(node.get());
+                }
             }
             long stoppedMicros = ReferenceClock.getMicros();
             cluster.getProcesses().stopNodes(List.of(processId));
-            cluster.setRelease(processId, release);
+            cluster.setRelease(processId, change.release());
             starter.startProcess(processId, stoppedMicros);
             awaitReadiness(List.of(processId));
         } catch (IOException e) {
@@ -103,7 +108,7 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
         }
     }
 
-    private void drainNode(NodeConfig node) {
+    private void transferLeadership(NodeConfig node) {
         try (var client = OperatorClient.connectToSite(
                 cluster.getDirectory(), List.of(node), OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
             if (node.isVoter()) {

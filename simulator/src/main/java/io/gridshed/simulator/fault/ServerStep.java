@@ -151,8 +151,12 @@ public sealed interface ServerStep {
         CURRENT
     }
 
-    /** Restarts the processes on {@code release}, one of each site at a time, each once its whole site is ready. */
-    record ChangeRelease(ServerSelector servers, Release release) implements OnServers {
+    /**
+     * Restarts the processes on {@code release}, one of each site at a time, each once its whole site is ready.
+     *
+     * @param shouldDrain whether a node that can also hands over its devices, and not only its leadership
+     */
+    record ChangeRelease(ServerSelector servers, Release release, boolean shouldDrain) implements OnServers {
         public ChangeRelease {
             checkPresent("servers", servers);
             checkPresent("release", release);
