@@ -11,6 +11,7 @@ import io.gridshed.cell.observation.CellQueryExecutor;
 import io.gridshed.cell.readings.CellReadings;
 import io.gridshed.cell.readings.ReadingsArchiveRules;
 import io.gridshed.cell.readings.UploadRelay;
+import io.gridshed.cell.region.RegionApi;
 import io.gridshed.cell.results.CellResults;
 import io.gridshed.cell.results.ResultStore;
 import io.gridshed.cellstate.CellStateMachine;
@@ -130,9 +131,11 @@ public final class CellNode {
                         state, observations, control, EquipmentReleases.createConnectorKindLookup(context))));
         services.add(new NodeVersionService(connectorHub::listProcessVersions));
         NodeMetrics.registerClusterVersion(context, LogKind.CONTROL, state::getClusterVersion);
+        var regionApi = new RegionApi(context, control.createChanges(), control.createRoutes());
+        services.add(regionApi.createService());
         adapters.startRpcServer(context, connectorHub, services, closer);
 
-        routes.addAll(control.createRoutes());
+        routes.addAll(regionApi.createRoutes());
         closer.register(
                 TopologyFollower.startFollower(context, () -> state.getHeader().getTopology(), logs)::close);
         return new RunningNode.OperatorApi(

@@ -114,6 +114,7 @@ public final class ConnectorProcess implements Closeable {
         var context = new AdapterContext(
                 connector.name(),
                 process.region(),
+                connector.countRegionCells(process.region(), config.getCellMap()),
                 new InetSocketAddress(process.bindHost(), process.basePort()),
                 config.readingIntervalS(),
                 connector.settings(),

@@ -110,11 +110,15 @@ public final class CellControl implements ControlPlane, AutoCloseable {
                 new RoundService(state, log::readBarrier));
     }
 
-    /** Returns the region's own operator API, which works while the center is unreachable. */
+    /** Returns the cell's own operator API, which works while the center is unreachable. */
     public List<Route> createRoutes() {
         List<Route> routes = new ArrayList<>(LocalRoutes.createRoutes(localOperations, timeZone));
         routes.add(TimeResetRoute.createRoute(control));
         return routes;
+    }
+
+    public CellChanges createChanges() {
+        return new CellChanges(localOperations, control);
     }
 
     /** See {@link ControlLog#setSendFence}. */

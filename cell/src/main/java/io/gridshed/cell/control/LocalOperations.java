@@ -318,7 +318,7 @@ public final class LocalOperations {
     }
 
     /** Returns the unfinished events {@code ID-2}, {@code ID-3} and so on, if {@code eventId} identifies an OpenADR event. */
-    private List<String> listLaterEventIds(String eventId) {
+    List<String> listLaterEventIds(String eventId) {
         return state.getEvents().stream()
                 .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
                 .map(CellEvent::getEventId)
@@ -345,7 +345,7 @@ public final class LocalOperations {
         return state.findAuditRecord(action.getRequestId()).isEmpty();
     }
 
-    private static LocalAction.Builder setCancel(
+    public static LocalAction.Builder setCancel(
             LocalAction.Builder action, LocalCancel.Builder cancel, CancelRequest request) {
         return action.setReason(Strings.nullToEmpty(request.reason()))
                 .setCancel(cancel.setRampMillis(request.getRampMillis()).setIsRampLimited(request.isRampLimited()));
@@ -438,16 +438,24 @@ public final class LocalOperations {
                     recorded.getRefusedAction().getDetail());
         }
         if (!action.hasRecordedAction()) {
-            // Until the center has merged the action, only the archive could return it after the cell's loss.
-            control.awaitArchiveBriefly(waiter);
+            awaitArchiveBriefly();
         }
+    }
+
+    /** Until the center has merged an action, only the archive could return it after the cell's loss. */
+    void awaitArchiveBriefly() {
+        control.awaitArchiveBriefly(waiter);
+    }
+
+    List<String> listUnreleasedCells(String restrictionId) {
+        return equipment.listUnreleasedRegions(restrictionId);
     }
 
     /**
      * Waits for a read barrier. Until its rebuild has finished, a restored or empty cell lacks events and devices of the
      * region, and may list devices that another region now commands, so it can acknowledge no change.
      */
-    private void checkNotRestored() {
+    void checkNotRestored() {
         control.startReadBarrier().join();
         if (!state.isDispatchEnabled()) {
             throw new LogUnavailableException("region=" + region
@@ -466,7 +474,7 @@ public final class LocalOperations {
         return getCellMap.get();
     }
 
-    private EventSummary summarizeEvent(CellEvent event) {
+    EventSummary summarizeEvent(CellEvent event) {
         EventState eventState =
                 RegionViews.getState(event.getSpec(), event.getCancelMillis(), control.getRegionTimeMillis());
         double shareMw = RegionViews.getShareMw(event.getSpec(), eventState);

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The routes of a region's own operator API. Paths and permissions equal the center's, so one client serves both. */
-final class LocalRoutes {
+public final class LocalRoutes {
     private LocalRoutes() {}
 
     static List<Route> createRoutes(LocalOperations operations, ZoneId timeZone) {
@@ -120,7 +120,7 @@ final class LocalRoutes {
                         .respondWithJson(ClusterHealth.class, _ -> operations.getHealth(timeZone)));
     }
 
-    private static LocalAction.Builder createAction(Request request) {
+    public static LocalAction.Builder createAction(Request request) {
         return LocalAction.newBuilder()
                 .setRequestId(request.getIdempotencyKey())
                 .setPrincipal(request.getPrincipal().name())

@@ -1,6 +1,7 @@
 package io.gridshed.cell.results;
 
 import io.gridshed.cell.control.ControlPlane;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.http.Route;
@@ -62,14 +63,16 @@ public final class CellResults implements AutoCloseable {
     /** Returns the routes for this region's own versions, which work while the center is unreachable. */
     public static List<Route> createRoutes(NodeContext context) {
         return RegionalResultRoutes.createRoutes(
-                region -> {
-                    String ownRegion = context.node().site();
-                    if (!region.equals(ownRegion)) {
+                (_, region, cell) -> {
+                    CellMap cellMap = context.config().getCellMap();
+                    String ownRegion = cellMap.getRegion(context.node().site());
+                    if (!cellMap.getRegion(region).equals(ownRegion)) {
                         throw ProblemType.NOT_FOUND.createException(
                                 "This node serves region=%s, not region=%s".formatted(ownRegion, region));
                     }
-                    return CellResultsClient.connectToRegion(context, region);
+                    return cellMap.resolveCell(region, cell);
                 },
+                cell -> CellResultsClient.connectToRegion(context, cell),
                 (_, _, _) -> "");
     }
 

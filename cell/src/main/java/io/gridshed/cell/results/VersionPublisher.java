@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.gridshed.cell.control.ControlPlane;
 import io.gridshed.cell.readings.ReadingsStateMachine;
 import io.gridshed.cellstate.EventWindow;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.proto.results.BeginAttempt;
 import io.gridshed.proto.results.PublishVersion;
@@ -67,6 +68,10 @@ final class VersionPublisher {
     private final PageSharing sharing;
     private final BackgroundWorkers workers;
     private final RegionConfig region;
+
+    /** The region can get further cells while the node runs. */
+    private final Supplier<CellMap> getCellMap;
+
     private final ResultSettings settings;
     private final PrivateKey signingKey;
     private final ControlPlane control;
@@ -87,6 +92,7 @@ final class VersionPublisher {
             ReplicatedLog log,
             ResultStore store) {
         region = context.getRegion();
+        getCellMap = () -> context.config().getCellMap();
         calculator = new VersionCalculator(context.runtime(), region, settings, control, source.getIntervalSeconds());
         sharing = new PageSharing(context, this::loadSharedInputs);
         workers = context.runtime().getBackgroundWorkers();
@@ -152,7 +158,8 @@ final class VersionPublisher {
             ResultSummary summary = computeVersion(cut, readings, _ -> {}).summary();
             checkPremisesReadings(readings, summary.computeTotals());
             return new RegionalView(
-                    region.name(),
+                    getCellMap.get().getRegion(region.name()),
+                    getCellMap.get().findVisibleName(region.name()),
                     new RegionalManifest.Cut(cut.controlIndex(), readings.readingsIndex()),
                     readings.parameters(),
                     summary.computeTotals(),
@@ -313,7 +320,8 @@ final class VersionPublisher {
         RegionalManifest manifest = new RegionalManifest(
                 Manifest.FORMAT_VERSION,
                 eventId,
-                region.name(),
+                getCellMap.get().getRegion(region.name()),
+                getCellMap.get().findVisibleName(region.name()),
                 Math.max(
                         cut.lost().getMinVersion(cut.event()),
                         previousManifest == null ? 1 : previousManifest.version() + 1),

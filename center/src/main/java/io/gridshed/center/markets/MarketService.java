@@ -20,6 +20,7 @@ import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.centerstate.HomeHistory;
 import io.gridshed.centerstate.ResourceTable;
 import io.gridshed.client.auth.Permission;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.ProblemType;
@@ -44,6 +45,7 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.CellResultsClient;
 import io.gridshed.server.results.proto.MemberHomes;
 import io.gridshed.server.results.proto.SummedLoadRequest;
+import io.gridshed.settlement.results.CellPart;
 import io.gridshed.settlement.results.EventManifest;
 import io.gridshed.settlement.results.ResourceHomes;
 import io.gridshed.settlement.results.ResultVersion;
@@ -61,6 +63,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -280,8 +283,17 @@ public final class MarketService {
                 homeIds.size(),
                 membersHash.hash().toString(),
                 deviceCount,
-                loads,
+                qualifyCells(loads),
                 HourlyPerformance.computeHours(resource, loads.values()));
+    }
+
+    /** Each cell selects its own baseline days, so the loads of a region's cells stay apart. */
+    private Map<String, SummedLoad> qualifyCells(Map<String, SummedLoad> loadsByCell) {
+        CellMap cellMap = replica.getCellMap();
+        Map<String, SummedLoad> loads = new TreeMap<>();
+        loadsByCell.forEach((cell, load) ->
+                loads.put(CellPart.formatQualifiedName(cellMap.getRegion(cell), cellMap.findVisibleName(cell)), load));
+        return loads;
     }
 
     private ResourceTable getResources() {

@@ -81,7 +81,8 @@ final class EventRows {
         versions.forEach(version -> version.regions().stream()
                 .filter(this::isContinued)
                 .forEach(regional -> numbersByRegion.put(
-                        regional.manifest().region(), version.event().manifest().version())));
+                        regional.manifest().resolveCell(),
+                        version.event().manifest().version())));
         return numbersByRegion;
     }
 
@@ -91,7 +92,7 @@ final class EventRows {
         if (versions.getLast().event().manifest().totals().treatedCount() > 0) {
             versions.getLast().regions().stream()
                     .filter(regional -> includesUnbegunRegions || hasBegun(regional))
-                    .forEach(regional -> regions.add(regional.manifest().region()));
+                    .forEach(regional -> regions.add(regional.manifest().resolveCell()));
         }
         SortedMap<String, String> errorsByRegion = new ConcurrentSkipListMap<>();
         var homes = new HomeMeasurements(rates, ProgramRate.DEFAULT_PROGRAM, workspace);
@@ -109,8 +110,9 @@ final class EventRows {
 
     private boolean isContinued(PublishedManifest<RegionalManifest> regional) {
         return versions.getLast().listRegionalManifests().stream()
-                .anyMatch(newest -> newest.region().equals(regional.manifest().region())
-                        && newest.continuesLostVersion(regional.manifest()));
+                .anyMatch(newest ->
+                        newest.resolveCell().equals(regional.manifest().resolveCell())
+                                && newest.continuesLostVersion(regional.manifest()));
     }
 
     /** @param output is called on the workers */
@@ -185,7 +187,7 @@ final class EventRows {
     private List<PublishedManifest<RegionalManifest>> listNewestFirst(String region, MeterSource source) {
         return versions.reversed().stream()
                 .flatMap(version -> version.regions().stream())
-                .filter(regional -> regional.manifest().region().equals(region)
+                .filter(regional -> regional.manifest().resolveCell().equals(region)
                         && hasSource(regional, source)
                         && !isContinued(regional))
                 .toList();
@@ -193,7 +195,7 @@ final class EventRows {
 
     /** Returns whether the region's newest device rows cover every occurrence of {@code manifest}. None follows a final version. */
     private boolean hasCurrentDeviceRows(RegionalManifest manifest) {
-        return listNewestFirst(manifest.region(), MeterSource.DEVICES).stream()
+        return listNewestFirst(manifest.resolveCell(), MeterSource.DEVICES).stream()
                 .limit(1)
                 .map(PublishedManifest::manifest)
                 .anyMatch(devices ->

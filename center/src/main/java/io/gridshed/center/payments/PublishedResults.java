@@ -41,6 +41,6 @@ public record PublishedResults(NodeContext context, CenterReplica replica, Cente
     }
 
     private CellResultsClient connectToCell(PublishedManifest<RegionalManifest> version) {
-        return CellResultsClient.connectToRegion(context, version.manifest().region());
+        return CellResultsClient.connectToRegion(context, version.manifest().resolveCell());
     }
 }

@@ -159,8 +159,8 @@ final class RunAttempt {
                             booked.limitToVersion(lostNumber),
                             homeId -> findRegions(homeId, event).equals(Set.of(region)));
             item.addOmissions(
-                    "event_id=%s pays only what was booked for the occurrences up to version=%d in region=%s, whose rows are lost"
-                            .formatted(event.eventId, lostNumber, region));
+                    "event_id=%s pays only what was booked for the occurrences up to version=%d in %s, whose rows are lost"
+                            .formatted(event.eventId, lostNumber, describeCell(region)));
         });
         Set<String> unreadRegions = measured.errorsByRegion().keySet();
         if (!unreadRegions.isEmpty()) {
@@ -171,8 +171,8 @@ final class RunAttempt {
         }
         measured.errorsByRegion()
                 .forEach((region, error) -> item.addOmissions(
-                        "event_id=%s keeps its booked amounts in region=%s, because its rows cannot be read: %s"
-                                .formatted(event.eventId, region, error)));
+                        "event_id=%s keeps its booked amounts in %s, because its rows cannot be read: %s"
+                                .formatted(event.eventId, describeCell(region), error)));
         measured.homes()
                 .getUnratedPrograms()
                 .forEach(program ->
@@ -211,9 +211,10 @@ final class RunAttempt {
     }
 
     private EventBasis createBasis(PastEvent event, ResultVersion newest, EventRows rows) {
-        List<String> missingRegions = newest.event().manifest().missingRegions();
-        if (!missingRegions.isEmpty()) {
-            addOmission("event_id=%s has no result yet in regions=%s".formatted(event.eventId, missingRegions));
+        EventManifest manifest = newest.event().manifest();
+        if (!manifest.missingRegions().isEmpty()) {
+            addOmission("event_id=%s has no result yet in %s"
+                    .formatted(event.eventId, replica.getCellMap().describeCells(manifest.resolveMissingCells())));
         }
         EventBasis.Builder basis =
                 EventBasis.newBuilder().setStartMillis(event.startMillis).addAllRates(listRatesInForce(event, newest));
@@ -301,6 +302,10 @@ final class RunAttempt {
                 .setHash(version.event().hash())
                 .setStage(EnumNames.formatConstant(manifest.stage()))
                 .build();
+    }
+
+    private String describeCell(String cell) {
+        return (replica.getCellMap().findVisibleName(cell) == null ? "region=" : "cell=") + cell;
     }
 
     private void addOmission(String detail) {

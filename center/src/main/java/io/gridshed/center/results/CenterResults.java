@@ -55,7 +55,11 @@ public final class CenterResults implements AutoCloseable {
 
     private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, RequestAuditor audit) {
         versions = new EventVersions(
-                log, chains, context.secrets().readResultsKey(context.node().site()), context.timeSource());
+                log,
+                chains,
+                () -> context.config().getCellMap(),
+                context.secrets().readResultsKey(context.node().site()),
+                context.timeSource());
         this.audit = audit;
         tasks = context.createTaskRunner();
         regionClients = region -> CellResultsClient.connectToRegion(context, region);
@@ -71,8 +75,8 @@ public final class CenterResults implements AutoCloseable {
     }
 
     public List<Route> getRoutes() {
-        List<Route> routes = new ArrayList<>(
-                RegionalResultRoutes.createRoutes(regionClients, versions::findListedHash, this::auditRegionalRequest));
+        List<Route> routes = new ArrayList<>(RegionalResultRoutes.createRoutes(
+                versions::resolveCell, regionClients, versions::findListedHash, this::auditRegionalRequest));
         routes.add(Route.defineRoute(
                         "GET",
                         ResultsClient.NEWEST_VERSIONS_PATH,
@@ -113,7 +117,7 @@ public final class CenterResults implements AutoCloseable {
         versions.log().awaitBarrier();
         return versions.streamNewestVersions("")
                 .flatMap(version -> version.regions().stream().map(PublishedManifest::manifest))
-                .filter(manifest -> manifest.region().equals(region))
+                .filter(manifest -> manifest.resolveCell().equals(region))
                 .toList();
     }
 
@@ -154,11 +158,8 @@ public final class CenterResults implements AutoCloseable {
                 () -> collector.requestVersion(VersionRequests.createRequest(body, request)));
     }
 
-    private void auditRegionalRequest(Request request, ResultRequest body, Supplier<?> requestVersion) {
-        var _ = runAuditedRequest(
-                request,
-                List.of(request.getPathParameter("event_id"), body, request.getPathParameter("region")),
-                requestVersion);
+    private void auditRegionalRequest(Request request, String cell, ResultRequest body, Supplier<?> requestVersion) {
+        var _ = runAuditedRequest(request, List.of(request.getPathParameter("event_id"), body, cell), requestVersion);
     }
 
     /**

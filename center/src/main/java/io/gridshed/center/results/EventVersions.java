@@ -1,6 +1,7 @@
 package io.gridshed.center.results;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.proto.results.EventVersionEntry;
 import io.gridshed.registry.results.ResultVersionChains;
@@ -24,18 +25,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and extends the center's chains of result versions. Any node may call any method. */
-record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey signingKey, TimeSource timeSource) {
+record EventVersions(
+        VersionLog log,
+        ResultVersionChains chains,
+        Supplier<CellMap> getCellMap,
+        PrivateKey signingKey,
+        TimeSource timeSource) {
     private static final int READ_BATCH_SIZE = 100;
 
     List<String> getRegions(String eventId) {
         return log.findRegions(eventId)
                 .orElseThrow(() -> ProblemType.NOT_FOUND.createException("event_id=" + eventId + " does not exist"));
+    }
+
+    /** A request need not name the cell if it is the event's only one in the region, as for an event from before the region grew. */
+    String resolveCell(String eventId, String region, @Nullable String cell) {
+        CellMap cellMap = getCellMap.get();
+        if (cell == null && cellMap.isSplit(region)) {
+            log.awaitBarrier();
+            List<String> eventCells = getRegions(eventId).stream()
+                    .filter(cellMap.listCells(region)::contains)
+                    .toList();
+            if (eventCells.size() == 1) {
+                return eventCells.getFirst();
+            }
+        }
+        return cellMap.resolveCell(region, cell);
+    }
+
+    /** Returns the value of {@link EventManifest#missingCells} for {@code cells}. */
+    @Nullable
+    List<String> listMissingCells(List<String> cells) {
+        return getCellMap.get().listVisibleNames(cells).isEmpty()
+                ? null
+                : cells.stream().sorted().toList();
     }
 
     List<ResultVersion> listVersions(String eventId) {
@@ -57,7 +87,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         return awaitArchived(chains.getVersions(eventId)).reversed().stream()
                 .map(EventVersions::parseEventManifest)
                 .flatMap(published -> published.manifest().regions().stream())
-                .filter(reference -> reference.region().equals(region) && reference.version() == version)
+                .filter(reference -> reference.resolveCell().equals(region) && reference.version() == version)
                 .map(RegionReference::hash)
                 .findFirst()
                 .orElse("");
@@ -80,18 +110,18 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
             Map<String, PublishedManifest<RegionalManifest>> newest = new TreeMap<>();
             if (previous != null) {
                 previous.regions()
-                        .forEach(regional -> newest.put(regional.manifest().region(), regional));
+                        .forEach(regional -> newest.put(regional.manifest().resolveCell(), regional));
             }
             List<PublishedManifest<RegionalManifest>> additions = regionalVersions.stream()
                     .filter(regional -> {
-                        var listed = newest.get(regional.manifest().region());
+                        var listed = newest.get(regional.manifest().resolveCell());
                         return listed == null || isSuccessor.test(listed, regional);
                     })
                     .toList();
             if (previous != null && additions.isEmpty()) {
                 return previous;
             }
-            additions.forEach(regional -> newest.put(regional.manifest().region(), regional));
+            additions.forEach(regional -> newest.put(regional.manifest().resolveCell(), regional));
             ResultVersion version = createVersion(eventId, previous, newest, describeAdditions(additions));
             // A rejection means that another request extended the chain first, and this node has applied that.
             if (appendVersion(version)) {
@@ -113,12 +143,12 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
             String reason) {
         List<RegionalManifest> manifests =
                 regions.values().stream().map(PublishedManifest::manifest).toList();
-        List<String> missingRegions = getRegions(eventId).stream()
+        List<String> missingCells = getRegions(eventId).stream()
                 .filter(region -> !regions.containsKey(region))
                 .sorted()
                 .toList();
         ResultStage stage;
-        if (!missingRegions.isEmpty()
+        if (!missingCells.isEmpty()
                 || manifests.stream().anyMatch(manifest -> manifest.stage() == ResultStage.PROVISIONAL)) {
             stage = ResultStage.PROVISIONAL;
         } else {
@@ -139,10 +169,12 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
                 regions.values().stream()
                         .map(regional -> new RegionReference(
                                 regional.manifest().region(),
+                                regional.manifest().cell(),
                                 regional.manifest().version(),
                                 regional.hash()))
                         .toList(),
-                missingRegions,
+                getCellMap.get().listRegions(missingCells),
+                listMissingCells(missingCells),
                 ResultTotals.sumTotals(
                         manifests.stream().map(RegionalManifest::totals).toList()));
         return new ResultVersion(ResultEncoding.signManifest(manifest, signingKey), List.copyOf(regions.values()));
@@ -155,7 +187,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
                 .collect(Collectors.groupingBy(
                         RegionalManifest::reason,
                         TreeMap::new,
-                        Collectors.mapping(RegionalManifest::region, Collectors.joining(", "))));
+                        Collectors.mapping(RegionalManifest::resolveCell, Collectors.joining(", "))));
         return regionsByReason.entrySet().stream()
                 .map(entry -> entry.getKey() + " (" + entry.getValue() + ")")
                 .collect(Collectors.joining("; "));

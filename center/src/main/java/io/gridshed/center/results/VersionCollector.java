@@ -14,6 +14,7 @@ import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.settlement.results.EventManifest;
 import io.gridshed.settlement.results.EventManifest.RegionReference;
 import io.gridshed.settlement.results.PublishedManifest;
+import io.gridshed.settlement.results.RegionalFigures;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.RegionalView;
 import io.gridshed.settlement.results.ResultTotals;
@@ -95,10 +96,11 @@ final class VersionCollector {
         List<String> staleRegions = version.regions().stream()
                 .filter(listed -> answers.stream()
                         .noneMatch(answer -> answer.manifest()
-                                        .region()
-                                        .equals(listed.manifest().region())
+                                        .resolveCell()
+                                        .equals(listed.manifest().resolveCell())
                                 && (answer.hash().equals(listed.hash()) || isSuccessor(answer, listed))))
                 .map(listed -> listed.manifest().region())
+                .distinct()
                 .toList();
         return staleRegions.isEmpty() ? version : new ResultVersion(version.event(), version.regions(), staleRegions);
     }
@@ -110,14 +112,17 @@ final class VersionCollector {
         if (views.isEmpty()) {
             throw reportFailures(failures);
         }
-        List<String> missingRegions = new ArrayList<>(versions.getRegions(eventId));
-        views.forEach(view -> missingRegions.remove(view.region()));
+        List<String> missingCells = new ArrayList<>(versions.getRegions(eventId));
+        views.forEach(view -> missingCells.remove(view.resolveCell()));
+        List<String> missingRegions = versions.getCellMap().get().listRegions(missingCells);
         return new ResultResponses.View(
                 eventId,
                 method,
                 ResultTotals.sumTotals(Lists.transform(views, RegionalView::totals)),
                 missingRegions,
-                views);
+                versions.listMissingCells(missingCells),
+                views,
+                RegionalFigures.sumRegions(views, missingRegions));
     }
 
     /** Refuses a change of method unless each region that knows the event has just computed it. Thread-safe. */
@@ -151,7 +156,7 @@ final class VersionCollector {
                         .resolveSettlementMethod()
                         .toString()
                         .equals(request.getMethod()))
-                .map(RegionalManifest::region)
+                .map(RegionalManifest::formatQualifiedName)
                 .toList();
         if (!unchangedRegions.isEmpty()) {
             throw ProblemType.PENDING.createException("regions=%s have not confirmed method=%s. Repeat the request."
@@ -189,13 +194,13 @@ final class VersionCollector {
         additionsByEventId.forEach((eventId, additions) -> {
             List<String> eventRegions = versions.log().findRegions(eventId).orElse(List.of());
             additions.removeIf(
-                    regional -> !eventRegions.contains(regional.manifest().region()));
+                    regional -> !eventRegions.contains(regional.manifest().resolveCell()));
             List<String> addedRegions = additions.stream()
-                    .map(regional -> regional.manifest().region())
+                    .map(regional -> regional.manifest().resolveCell())
                     .toList();
             EventManifest newest = findNewestManifest(eventId).orElse(null);
             boolean fillsGap =
-                    newest != null && newest.missingRegions().stream().anyMatch(addedRegions::contains);
+                    newest != null && newest.resolveMissingCells().stream().anyMatch(addedRegions::contains);
             boolean isDue =
                     nowMillis - pendingSinceMillis.computeIfAbsent(eventId, _ -> nowMillis) >= BATCH_DELAY_MILLIS;
             if (!additions.isEmpty() && (fillsGap || isDue || addedRegions.containsAll(eventRegions))) {
@@ -220,7 +225,7 @@ final class VersionCollector {
         if (versionDifference <= 1) {
             return versionDifference == 1 && manifest.previousHash().equals(listed.hash());
         }
-        return regionClients.apply(manifest.region()).listVersions(manifest.eventId()).stream()
+        return regionClients.apply(manifest.resolveCell()).listVersions(manifest.eventId()).stream()
                 .map(PublishedManifest::hash)
                 .collect(Collectors.toSet())
                 .containsAll(List.of(listed.hash(), candidate.hash()));
@@ -241,7 +246,7 @@ final class VersionCollector {
     private int findListedVersion(String eventId, String region) {
         return findNewestManifest(eventId).stream()
                 .flatMap(manifest -> manifest.regions().stream())
-                .filter(reference -> reference.region().equals(region))
+                .filter(reference -> reference.resolveCell().equals(region))
                 .mapToInt(RegionReference::version)
                 .findFirst()
                 .orElse(0);
@@ -256,7 +261,7 @@ final class VersionCollector {
             EventManifest version = findNewestManifest(eventId).orElseThrow();
             var share = new Share(eventId, region);
             long nowMillis = getMonotonicMillis();
-            if (version.missingRegions().contains(region)
+            if (version.resolveMissingCells().contains(region)
                     && nowMillis >= retryMillis.getOrDefault(share, nowMillis)
                     && additions.stream()
                             .noneMatch(regional -> regional.manifest().eventId().equals(eventId))) {

@@ -338,6 +338,7 @@ final class TestCenter implements Closeable {
                         1,
                         eventId,
                         "north",
+                        /* cell= */ null,
                         version,
                         "",
                         stage,
@@ -363,7 +364,17 @@ final class TestCenter implements Closeable {
                 .map(regional -> ResultEncoding.signManifest(regional, key))
                 .toList();
         var manifest = new EventManifest(
-                1, eventId, version, "", stage, "", START.plusSeconds(version), List.of(), List.of(), totals);
+                1,
+                eventId,
+                version,
+                "",
+                stage,
+                "",
+                START.plusSeconds(version),
+                List.of(),
+                List.of(),
+                /* missingCells= */ null,
+                totals);
         versions.add(new ResultVersion(ResultEncoding.signManifest(manifest, key), regionalResults));
     }
 

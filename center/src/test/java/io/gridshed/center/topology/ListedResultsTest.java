@@ -38,6 +38,7 @@ class ListedResultsTest {
                 1,
                 "%064d".formatted(number),
                 "north",
+                /* cell= */ null,
                 1,
                 "",
                 ResultStage.FINAL,

@@ -78,10 +78,10 @@ public final class ArchiveCommand {
                     boolean acceptsDataLoss,
             @Option(names = "--drill", description = SiteRestorer.DRILL_DESCRIPTION) boolean isDrill)
             throws IOException, InterruptedException {
-        Set<String> sites = new LinkedHashSet<>(selectedSites);
+
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
         PrintWriter progress = command.commandLine().getErr();
-        sites.forEach(cluster.readConfig()::checkSite);
+        Set<String> sites = new LinkedHashSet<>(cluster.readConfig().resolveSites(selectedSites));
         SiteRestorer.restoreSites(
                 cluster, ArchiveSource.openArchive(cluster, acceptsDataLoss, progress), sites, isDrill, progress);
         SiteRestorer.printNextSteps(sites, command.commandLine().getOut());

@@ -1,7 +1,5 @@
 package io.gridshed.cli.backup;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.gridshed.cell.readings.OldReadings;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
@@ -44,8 +42,7 @@ public final class BackupCommand {
             throws IOException {
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
         ClusterConfig config = cluster.readConfig();
-        List<String> sites = selectedSites == null ? config.getSiteNames() : selectedSites;
-        sites.forEach(config::checkSite);
+        List<String> sites = selectedSites == null ? config.getSiteNames() : config.resolveSites(selectedSites);
         Checks.checkInput(!Files.exists(backupDirectory), backupDirectory + " already exists");
         List<String> failedSites =
                 new BackupWriter(cluster, backupDirectory, command.commandLine().getErr()).writeBackup(sites);
@@ -93,8 +90,8 @@ public final class BackupCommand {
             throws IOException, InterruptedException {
         ClusterDirectory cluster = dataDirectory.getClusterDirectory();
         List<String> allSites = cluster.readConfig().getSiteNames();
-        Set<String> sites = new LinkedHashSet<>(requireNonNullElse(selectedSites, allSites));
-        sites.forEach(cluster.readConfig()::checkSite);
+        Set<String> sites = new LinkedHashSet<>(
+                selectedSites == null ? allSites : cluster.readConfig().resolveSites(selectedSites));
         PrintWriter progress = command.commandLine().getErr();
         BackupSource backup = BackupSource.openBackup(cluster, backupDirectory);
         RestoreSource source =

@@ -25,9 +25,9 @@ final class NodeSelection {
                 .filter(id ->
                         !ConnectorConfig.listProcessIds(config.connectors()).contains(id))
                 .forEach(config::getNode);
-        sites.forEach(config::checkSite);
+
         return config.nodes().stream()
-                .filter(node -> isSelected(node.id(), node.site()))
+                .filter(node -> isSelected(config, node.id(), node.site()))
                 .toList();
     }
 
@@ -36,14 +36,14 @@ final class NodeSelection {
         Map<ConnectorProcessConfig, String> names = new LinkedHashMap<>();
         config.connectors()
                 .forEach(connector -> connector.processes().forEach(process -> names.put(process, connector.name())));
-        return Maps.filterKeys(names, process -> isSelected(process.id(), process.region()));
+        return Maps.filterKeys(names, process -> isSelected(config, process.id(), process.region()));
     }
 
     boolean isWholeCluster() {
         return nodeIds.isEmpty() && sites.isEmpty();
     }
 
-    private boolean isSelected(String id, String site) {
-        return isWholeCluster() || nodeIds.contains(id) || sites.contains(site);
+    private boolean isSelected(ClusterConfig config, String id, String site) {
+        return config.resolveSites(sites).contains(site) || nodeIds.contains(id) || isWholeCluster();
     }
 }

@@ -2,17 +2,16 @@ package io.gridshed.cli.deployment;
 
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.cluster.ClusterInitializer;
-import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.runner.Deployment;
-import io.gridshed.simulator.runner.ScenarioConnectors;
 import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,16 +58,7 @@ public final class LocalDeployment implements Deployment {
             @Nullable Path previousInstallation,
             Consumer<String> progressListener)
             throws IOException {
-        var layout = new ClusterLayout(
-                scenario.getRegions(),
-                ZoneOffset.UTC,
-                scenario.cluster().centerNodes(),
-                scenario.cluster().nodesPerRegion(),
-                scenario.cluster().nonVotersPerRegion(),
-                scenario.telemetry().intervalSeconds());
-        var connectors = new ScenarioConnectors(scenario);
-        ClusterConfig config = connectors.addConnectors(
-                ScenarioSettings.applySettings(scenario, layout.createLocalConfig(basePort, connectors.countPorts())));
+        ClusterConfig config = ScenarioSettings.createLocalConfig(scenario, basePort);
         if (previousInstallation != null) {
             config = config.withFormatVersion(1);
         }
@@ -80,9 +69,7 @@ public final class LocalDeployment implements Deployment {
         ClusterInitializer.initializeCluster(directory, config);
         ServerNetwork network = isProxied
                 ? ServerNetwork.startNetwork(
-                        config,
-                        directory.resolvePath("hosts"),
-                        (from, to) -> getRoundTrip(scenario.network(), from, to))
+                        config, directory.resolvePath("hosts"), (from, to) -> getRoundTrip(scenario, from, to))
                 : null;
         var deployment = new LocalDeployment(directory, new FaultyCluster(directory, config, network));
         try {
@@ -160,15 +147,20 @@ public final class LocalDeployment implements Deployment {
                 || scenario.timeline().stream().anyMatch(step -> step.action() instanceof Step.OnServers);
     }
 
-    private static Duration getRoundTrip(NetworkSettings network, NodeConfig from, NodeConfig to) {
-        if (from.sharesZoneWith(to)) {
+    private static Duration getRoundTrip(Scenario scenario, NodeConfig from, NodeConfig to) {
+        NetworkSettings network = scenario.network();
+        CellMap cellMap = scenario.getCellMap();
+        String fromRegion = cellMap.getRegion(from.site());
+        String toRegion = cellMap.getRegion(to.site());
+        // The cells of a region share its zones.
+        if (fromRegion.equals(toRegion) && from.zone() != null && from.zone().equals(to.zone())) {
             return Duration.ZERO;
         }
         // The center has no entry of its own, so a path between two regions counts as passing through it.
-        double millis = from.site().equals(to.site())
+        double millis = fromRegion.equals(toRegion)
                 ? network.intraSiteRoundTripMillis()
-                : network.centerRegionRoundTripMillis().getOrDefault(from.site(), 0.0)
-                        + network.centerRegionRoundTripMillis().getOrDefault(to.site(), 0.0);
+                : network.centerRegionRoundTripMillis().getOrDefault(fromRegion, 0.0)
+                        + network.centerRegionRoundTripMillis().getOrDefault(toRegion, 0.0);
         return Duration.ofNanos(Math.round(millis * 1e6));
     }
 }

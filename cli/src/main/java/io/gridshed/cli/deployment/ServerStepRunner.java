@@ -179,7 +179,7 @@ public final class ServerStepRunner {
                 ? NodeProcesses.listProcessIds(config)
                 : Objects.requireNonNull(nodeIdsBySavedName.get(selector.subsetOf()));
         List<String> selected = new ArrayList<>();
-        for (String site : selector.site() == null ? config.getSiteNames() : List.of(selector.site())) {
+        for (String site : selector.listSites(config)) {
             if (selector.connector() != null
                     || (selector.subsetOf() != null && !config.getNodeIds().containsAll(savedNodeIds))) {
                 selected.addAll(selectConnectorProcessIds(selector, site, savedNodeIds));

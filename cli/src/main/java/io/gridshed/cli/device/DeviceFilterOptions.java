@@ -18,8 +18,12 @@ final class DeviceFilterOptions {
     @Option(names = "--search", paramLabel = "TEXT", description = "Part of a device_id or home_id.")
     private @Nullable String search;
 
+    @Option(names = "--cell", paramLabel = "CELL", description = "With --site: only the devices of this cell.")
+    private @Nullable String cell;
+
     ApiRequest addFilters(ApiRequest request) {
         return request.withQuery("region", region)
+                .withQuery("cell", cell)
                 .withQuery("substation", substation)
                 .withQuery("feeder", feeder)
                 .withQuery("search", search);

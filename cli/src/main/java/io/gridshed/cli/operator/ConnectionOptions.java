@@ -84,9 +84,6 @@ public final class ConnectionOptions {
             return urls;
         }
         ClusterConfig config = dataDirectory.getClusterDirectory().readConfig();
-        config.checkSite(site);
-        return config.getSiteNodes(site).stream()
-                .map(NodeConfig::getOperatorUri)
-                .toList();
+        return config.listNodes(site).stream().map(NodeConfig::getOperatorUri).toList();
     }
 }

@@ -89,7 +89,9 @@ final class AuditCommand implements Callable<Integer> {
                                 ? "authenticated, but not recomputed"
                                 : "recomputed from their readings",
                         ResultText.describeTotals(newest.totals(), audited.source()),
-                        newest.missingRegions().isEmpty() ? "" : "; missing regions: " + newest.missingRegions());
+                        newest.missingRegions().isEmpty()
+                                ? ""
+                                : "; missing regions: [" + newest.describeMissingParts() + "]");
     }
 
     private String auditProof(Multimap<String, PublicKey> publicKeys, String expectedHash) throws IOException {

@@ -51,17 +51,17 @@ final class EventSettler {
             if (settledRegions.isEmpty()) {
                 return keepLostEvent(settled);
             }
-            settledRegions.get().forEach(region -> regions.put(region.region(), region));
+            settledRegions.get().forEach(region -> regions.put(region.resolveCell(), region));
         }
         // What was settled for a lost version's occurrences stays so, and the later ones start from no version.
         version.listRegionalManifests()
                 .forEach(listed -> regions.computeIfPresent(
-                        listed.region(), (_, base) -> continuesLostVersion(listed, base, history) ? null : base));
+                        listed.resolveCell(), (_, base) -> continuesLostVersion(listed, base, history) ? null : base));
         long previousShedWh = sumShed(regions.values());
         var step =
                 new StatementFiles.VersionStep(settled == null ? 0 : settled.version(), manifest.version(), isInPeriod);
         for (PublishedManifest<RegionalManifest> listed : version.regions()) {
-            String region = listed.manifest().region();
+            String region = listed.manifest().resolveCell();
             settleRegion(step, history, listed, regions.get(region)).ifPresent(added -> regions.put(region, added));
             reportOmissions(listed.manifest(), regions.get(region));
         }
@@ -71,7 +71,10 @@ final class EventSettler {
                     region,
                     Cause.REGION_MISSING,
                     null,
-                    "region=" + region + " has no result yet."));
+                    "region=" + region + " has no result yet"
+                            + (manifest.missingCells() == null
+                                    ? "."
+                                    : ": the version lacks cells=" + manifest.missingCells() + ".")));
         }
         return new SettledEvent(
                 manifest.eventId(),
@@ -104,7 +107,7 @@ final class EventSettler {
         List<String> hashes = Lists.transform(regions, SettledRegion::hash);
         return versions.stream().noneMatch(version -> version.event().hash().equals(settled.hash()))
                 && versions.getLast().listRegionalManifests().stream()
-                        .flatMap(listed -> client.listRegionalVersions(settled.eventId(), listed.region()).stream())
+                        .flatMap(listed -> client.listRegionalVersions(listed).stream())
                         .noneMatch(stored -> hashes.contains(stored.hash()));
     }
 
@@ -150,8 +153,7 @@ final class EventSettler {
         if (listed.manifest().version() <= baseVersion) {
             return Optional.empty();
         }
-        List<PublishedManifest<RegionalManifest>> stored =
-                client.listRegionalVersions(history.eventId(), listed.manifest().region());
+        List<PublishedManifest<RegionalManifest>> stored = client.listRegionalVersions(listed.manifest());
         List<String> storedHashes = Lists.transform(stored, PublishedManifest::hash);
         PublishedManifest<RegionalManifest> target = history.versions().reversed().stream()
                 .filter(version -> version.event().manifest().version() <= step.version())
@@ -183,7 +185,8 @@ final class EventSettler {
     /** Takes back what was settled for the lost version {@code base}. Returns false, and books nothing, if the ledger lacks a part of it. */
     private boolean reverseBookings(StatementFiles.VersionStep step, String eventId, SettledRegion base)
             throws IOException {
-        Collection<Booking> sums = ledger.sumBookings(eventId, base.region()).values();
+        Collection<Booking> sums =
+                ledger.sumBookings(eventId, base.resolveCell()).values();
         if (base.measuredIntervalCount() == null
                 || sums.stream().mapToLong(Booking::differenceWh).sum() != base.shedWh()) {
             return false;
@@ -191,7 +194,7 @@ final class EventSettler {
         for (Booking sum : sums) {
             files.addBooking(
                     step,
-                    new Booking(eventId, sum.region(), sum.homeId(), sum.deviceId(), -sum.differenceWh()),
+                    new Booking(eventId, sum.region(), sum.cell(), sum.homeId(), sum.deviceId(), -sum.differenceWh()),
                     "row_lost");
         }
         return true;
@@ -209,9 +212,9 @@ final class EventSettler {
                             listed.region(),
                             Cause.ROWS_LOST,
                             omittedWh,
-                            "region=%s lost result rows in a rebuild or restore, so %s kWh of its version=%d cannot be assigned to homes.%s"
+                            "%s lost result rows in a rebuild or restore, so %s kWh of its version=%d cannot be assigned to homes.%s"
                                     .formatted(
-                                            listed.region(),
+                                            listed.describeSite(),
                                             ResultText.formatKilowattHours(omittedWh),
                                             listed.version(),
                                             settled == null

@@ -63,11 +63,11 @@ record ExportAudit(
         Map<String, List<PublishedManifest<RegionalManifest>>> regionalChains = new HashMap<>();
         for (RegionReference region : newest.manifest().regions()) {
             regionalChains.put(
-                    region.region(),
+                    region.resolveCell(),
                     readChain(
-                            version -> layout.getRegionalDirectory(region.region(), version),
+                            version -> layout.getRegionalDirectory(region.resolveCell(), version),
                             Stream.concat(
-                                            listVersionNumbers(layout.getRegionDirectory(region.region())).stream()
+                                            listVersionNumbers(layout.getRegionDirectory(region.resolveCell())).stream()
                                                     .filter(number -> number < region.version()),
                                             Stream.of(region.version()))
                                     .toList(),
@@ -80,7 +80,7 @@ record ExportAudit(
         GroupTotals totals = new GroupTotals(newest.manifest());
         List<RegionalManifest> newestRegional = new ArrayList<>();
         for (RegionReference region : newest.manifest().regions()) {
-            for (var published : regionalChains.getOrDefault(region.region(), List.of())) {
+            for (var published : regionalChains.getOrDefault(region.resolveCell(), List.of())) {
                 if (published.manifest().version() == region.version()) {
                     auditRows(published.manifest(), row -> totals.addRow(published.manifest(), row));
                     newestRegional.add(published.manifest());
@@ -92,7 +92,14 @@ record ExportAudit(
         checkDerivedFile(layout.getTotalsFile(), totals.formatCsv());
         if (Files.exists(layout.getIntervalsFile())
                 || newestRegional.stream().anyMatch(region -> region.intervals() != null)) {
-            checkDerivedFile(layout.getIntervalsFile(), IntervalTable.formatCsv(newestRegional));
+            checkDerivedFile(
+                    layout.getIntervalsFile(),
+                    IntervalTable.formatCsv(newestRegional, newest.manifest().missingRegions()));
+        }
+        // An export of 0.3.0 lacks the file, and has no region of several cells.
+        if (Files.exists(layout.getSplitHomesFile())
+                || (totals.hasSplitHomes() && newestRegional.stream().anyMatch(region -> region.cell() != null))) {
+            checkDerivedFile(layout.getSplitHomesFile(), totals.formatSplitHomes());
         }
         return new NewestVersion(
                 newest.manifest(),
@@ -115,7 +122,7 @@ record ExportAudit(
         try {
             PublishedManifest<M> published = ResultEncoding.parseManifest(signed, type);
             String site = published.manifest() instanceof RegionalManifest regional
-                    ? regional.region()
+                    ? regional.resolveCell()
                     : ClusterConfig.CENTER;
             // All sites of an earlier release shared one key, which has no site.
             if (!signers.contains(site) && !signers.contains("")) {
@@ -182,11 +189,11 @@ record ExportAudit(
             EventManifest manifest, Map<String, List<PublishedManifest<RegionalManifest>>> regionalChains) {
         List<ResultTotals> regionalTotals = new ArrayList<>();
         for (RegionReference reference : manifest.regions()) {
-            regionalTotals.add(regionalChains.getOrDefault(reference.region(), List.of()).stream()
+            regionalTotals.add(regionalChains.getOrDefault(reference.resolveCell(), List.of()).stream()
                     .filter(regional -> regional.hash().equals(reference.hash()))
                     .findFirst()
                     .orElseThrow(() -> new AuditFinding(
-                            layout.getRegionalDirectory(reference.region(), reference.version()),
+                            layout.getRegionalDirectory(reference.resolveCell(), reference.version()),
                             "the manifest does not have the hash that version " + manifest.version() + " lists"))
                     .manifest()
                     .totals());
@@ -222,7 +229,7 @@ record ExportAudit(
 
     private void auditRows(RegionalManifest manifest, Consumer<ResultRow> rowListener) throws IOException {
         var audit = new RegionalAudit(
-                layout.getRegionalDirectory(manifest.region(), manifest.version()), manifest, progressOutput);
+                layout.getRegionalDirectory(manifest.resolveCell(), manifest.version()), manifest, progressOutput);
         if (scope.isWithoutReadings) {
             audit.checkRows(rowListener);
         } else {

@@ -68,7 +68,12 @@ final class ExportCommand extends OperatorCommand {
                 exportRegion(client, layout, chain, totals);
             }
             if (regions.stream().anyMatch(region -> region.intervals() != null)) {
-                Files.writeString(layout.getIntervalsFile(), IntervalTable.formatCsv(regions));
+                Files.writeString(
+                        layout.getIntervalsFile(),
+                        IntervalTable.formatCsv(regions, newest.manifest().missingRegions()));
+            }
+            if (totals.hasSplitHomes()) {
+                Files.writeString(layout.getSplitHomesFile(), totals.formatSplitHomes());
             }
             Files.writeString(layout.getTotalsFile(), totals.formatCsv());
             output.commitFiles();
@@ -82,7 +87,7 @@ final class ExportCommand extends OperatorCommand {
                 new Summary(outputDirectory.toString(), newest.manifest().version(), newest.hash());
         printResult(summary, out -> {
             ShowCommand.printTotals(
-                    out, newest.manifest().totals(), newest.manifest().missingRegions(), regions);
+                    out, newest.manifest().totals(), newest.manifest().describeMissingParts(), regions);
             out.printf(
                     "Exported %d versions to %s.%nNewest hash, to give to an auditor separately: %s%n",
                     versions.size(), summary.directory, summary.newestHash);
@@ -98,7 +103,7 @@ final class ExportCommand extends OperatorCommand {
             throws IOException {
         for (PublishedManifest<RegionalManifest> published : chain) {
             RegionalManifest manifest = published.manifest();
-            Path directory = layout.getRegionalDirectory(manifest.region(), manifest.version());
+            Path directory = layout.getRegionalDirectory(manifest.resolveCell(), manifest.version());
             writeManifest(directory, published.signed());
             if (manifest.version() == chain.getLast().manifest().version()) {
                 writePages(client, manifest, directory, row -> totals.addRow(manifest, row));

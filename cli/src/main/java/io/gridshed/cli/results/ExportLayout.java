@@ -59,4 +59,8 @@ record ExportLayout(Path directory) {
     Path getTotalsFile() {
         return directory.resolve("totals.csv");
     }
+
+    Path getSplitHomesFile() {
+        return directory.resolve("split-homes.csv");
+    }
 }

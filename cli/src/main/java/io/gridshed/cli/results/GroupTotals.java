@@ -2,10 +2,13 @@ package io.gridshed.cli.results;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.SortedSetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.gridshed.files.csv.CsvWriter;
 import io.gridshed.settlement.results.EventManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.RowSums;
+import io.gridshed.settlement.verification.ResultFlag;
 import io.gridshed.settlement.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Sums rows overall and by region, device type and feeder. */
+/** Sums rows overall and by region, device type and feeder, and lists the homes whose revenue meter no total includes. */
 final class GroupTotals {
     private static final List<String> COLUMNS = List.of(
             "level",
@@ -38,6 +41,8 @@ final class GroupTotals {
     }
 
     private final boolean hasCoverage;
+    private final List<String> incompleteRegions;
+    private final SortedSetMultimap<String, String> sitesBySplitHome = TreeMultimap.create();
     private final Map<Group, Sums> summaries =
             new TreeMap<>(Comparator.comparingInt((Group group) -> LEVELS.indexOf(group.level))
                     .thenComparing(Group::region)
@@ -46,13 +51,17 @@ final class GroupTotals {
     /** A result of method version 1 has no coverage. */
     GroupTotals(EventManifest manifest) {
         hasCoverage = manifest.totals().coverage() != null;
+        incompleteRegions = manifest.missingRegions();
     }
 
     void addRow(RegionalManifest manifest, ResultRow row) {
         if (!row.participant().treated()) {
             return;
         }
-        String region = manifest.region();
+        if (row.flags().contains(ResultFlag.SEVERAL_REGIONS)) {
+            sitesBySplitHome.put(row.participant().homeId(), manifest.formatQualifiedName());
+        }
+        String region = manifest.getGroupName(incompleteRegions);
         for (Group group : List.of(
                 new Group("event", "", ""),
                 new Group("region", region, ""),
@@ -85,6 +94,22 @@ final class GroupTotals {
                             .addNumber(entry.getValue().measuredIntervalCount);
                 }
                 csv.endRow();
+            }
+        }
+        return output.toString(StandardCharsets.UTF_8);
+    }
+
+    boolean hasSplitHomes() {
+        return !sitesBySplitHome.isEmpty();
+    }
+
+    String formatSplitHomes() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (CsvWriter csv = new CsvWriter(output, List.of("home_id", "treated_in"))) {
+            for (String homeId : sitesBySplitHome.keySet()) {
+                csv.addText(homeId)
+                        .addText(ResultText.joinWords(sitesBySplitHome.get(homeId)))
+                        .endRow();
             }
         }
         return output.toString(StandardCharsets.UTF_8);

@@ -25,7 +25,11 @@ final class PageProgress {
         if (limiter.tryAcquire()) {
             output.printf(
                     "%s %s, version %d: page %d of %d%n",
-                    activity, manifest.region(), manifest.version(), finishedPageCount, manifest.pageCount());
+                    activity,
+                    manifest.formatQualifiedName(),
+                    manifest.version(),
+                    finishedPageCount,
+                    manifest.pageCount());
         }
     }
 }

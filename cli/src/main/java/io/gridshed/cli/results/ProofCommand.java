@@ -76,8 +76,8 @@ final class ProofCommand extends OperatorCommand {
                     proofs.forEach(regional -> printProof(out, regional.manifest, regional.proof));
                     out.println(ResultText.PRECISION_NOTE);
                 });
-        failuresByRegion.forEach((region, failure) -> getErr().println("INCOMPLETE: region=" + region
-                + " may have another row of the device: " + failure.getMessage()));
+        failuresByRegion.forEach((site, failure) -> getErr().println(
+                        "INCOMPLETE: " + site + " may have another row of the device: " + failure.getMessage()));
         Optional<String> defect = proofs.stream()
                 .flatMap(regional -> regional.proof.findDefect(regional.manifest).stream())
                 .findFirst();
@@ -96,7 +96,7 @@ final class ProofCommand extends OperatorCommand {
             try {
                 findProof(history, regional).ifPresent(proofs::add);
             } catch (ProblemException e) {
-                failuresByRegion.put(regional.manifest().region(), e);
+                failuresByRegion.put(regional.manifest().describeSite(), e);
             }
         }
         if (proofs.isEmpty()) {
@@ -135,7 +135,8 @@ final class ProofCommand extends OperatorCommand {
     private static void printProof(PrintWriter out, RegionalManifest manifest, DeviceProof proof) {
         VerificationParameters parameters = manifest.parameters();
         out.printf(
-                "Region %s, version %d, rows_root %s%n%n", manifest.region(), manifest.version(), manifest.rowsRoot());
+                "Region %s, version %d, rows_root %s%n%n",
+                manifest.formatQualifiedName(), manifest.version(), manifest.rowsRoot());
         if (parameters.resolveSource() == MeterSource.PREMISES) {
             out.printf(
                     "This row is that of the revenue meter of home %s. All its devices share it.%n%n",

@@ -74,6 +74,6 @@ record ProofDocument(
         if (defect.isPresent()) {
             throw new AuditFinding(location, defect.get());
         }
-        return regional.manifest().region();
+        return regional.manifest().formatQualifiedName();
     }
 }

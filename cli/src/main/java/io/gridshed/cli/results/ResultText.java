@@ -127,9 +127,9 @@ public final class ResultText {
             LostPeriod period = region.lostPeriod();
             if (period != null) {
                 sentences.add(
-                        "region=%s may have lost commands for the time from %s to %s in a rebuild or restore. Any shed under those commands is not credited."
+                        "%s may have lost commands for the time from %s to %s in a rebuild or restore. Any shed under those commands is not credited."
                                 .formatted(
-                                        region.region(),
+                                        region.describeSite(),
                                         formatLocalTime(period.start(), region),
                                         formatLocalTime(period.end(), region)));
             }

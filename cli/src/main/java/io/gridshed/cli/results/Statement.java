@@ -2,6 +2,7 @@ package io.gridshed.cli.results;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.gridshed.settlement.results.CellPart;
 import io.gridshed.settlement.results.Coverage;
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
@@ -74,15 +75,18 @@ record Statement(
      */
     record SettledRegion(
             String region,
+            @Nullable String cell,
             int version,
             String hash,
             long shedWh,
-            @Nullable Long measuredIntervalCount) {
+            @Nullable Long measuredIntervalCount)
+            implements CellPart {
         static SettledRegion fromManifest(PublishedManifest<RegionalManifest> published) {
             RegionalManifest manifest = published.manifest();
             Coverage coverage = manifest.totals().coverage();
             return new SettledRegion(
                     manifest.region(),
+                    manifest.cell(),
                     manifest.version(),
                     published.hash(),
                     manifest.totals().shedWh(),

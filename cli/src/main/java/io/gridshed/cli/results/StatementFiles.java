@@ -69,7 +69,12 @@ final class StatementFiles implements Closeable {
             addBooking(
                     step,
                     new Booking(
-                            manifest.eventId(), manifest.region(), home.getKey(), device.deviceId(), home.getValue()),
+                            manifest.eventId(),
+                            manifest.region(),
+                            manifest.cell(),
+                            home.getKey(),
+                            device.deviceId(),
+                            home.getValue()),
                     ResultText.joinWords(change.causes()));
         }
     }

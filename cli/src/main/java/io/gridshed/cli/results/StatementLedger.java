@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.files.format.Mappers;
+import io.gridshed.settlement.results.CellPart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a series of statements has booked for each device. It stands in for the rows of a settled version that a region has lost.
@@ -23,7 +25,9 @@ record StatementLedger(List<Path> directories) {
     static final String FILE_NAME = "ledger.jsonl.gz";
 
     /** One line of the file. */
-    record Booking(String eventId, String region, String homeId, String deviceId, long differenceWh) {}
+    record Booking(
+            String eventId, String region, @Nullable String cell, String homeId, String deviceId, long differenceWh)
+            implements CellPart {}
 
     static SequenceWriter openWriter(Path directory) throws IOException {
         return Mappers.JSON
@@ -33,7 +37,7 @@ record StatementLedger(List<Path> directories) {
     }
 
     /** Returns the sum of each device's bookings, by its identifier. A statement of an earlier release has none. */
-    Map<String, Booking> sumBookings(String eventId, String region) {
+    Map<String, Booking> sumBookings(String eventId, String cell) {
         Map<String, Booking> sums = new TreeMap<>();
         for (Path directory : directories) {
             Path file = directory.resolve(FILE_NAME);
@@ -45,13 +49,14 @@ record StatementLedger(List<Path> directories) {
                             RequiredFields.JSON.readerFor(Booking.class).readValues(new GZIPInputStream(input))) {
                 while (bookings.hasNextValue()) {
                     Booking booking = bookings.nextValue();
-                    if (booking.eventId.equals(eventId) && booking.region.equals(region)) {
+                    if (booking.eventId.equals(eventId) && booking.resolveCell().equals(cell)) {
                         sums.merge(
                                 booking.deviceId,
                                 booking,
                                 (sum, next) -> new Booking(
                                         eventId,
-                                        region,
+                                        next.region,
+                                        next.cell,
                                         next.homeId,
                                         next.deviceId,
                                         sum.differenceWh + next.differenceWh));

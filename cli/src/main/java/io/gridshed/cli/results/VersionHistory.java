@@ -50,15 +50,14 @@ record VersionHistory(ResultsClient client, String eventId, List<ResultVersion> 
 
     /** Returns a region's versions up to {@code listed}, and fails with status 409 if the region has lost it. */
     List<PublishedManifest<RegionalManifest>> fetchRegionalChain(PublishedManifest<RegionalManifest> listed) {
-        List<PublishedManifest<RegionalManifest>> chain =
-                client.listRegionalVersions(eventId, listed.manifest().region());
+        List<PublishedManifest<RegionalManifest>> chain = client.listRegionalVersions(listed.manifest());
         int index = Iterables.indexOf(chain, stored -> stored.hash().equals(listed.hash()));
         if (index < 0) {
             throw ProblemType.REFUSED.createException(
-                    ("region=%s has lost the rows of event_id=%s version=%d, because it was rebuilt or restored from an"
+                    ("%s has lost the rows of event_id=%s version=%d, because it was rebuilt or restored from an"
                                     + " earlier backup. 'gridshed results show %s' still has the signed totals. The rows are only in exports and backups that were taken after that version.")
                             .formatted(
-                                    listed.manifest().region(),
+                                    listed.manifest().describeSite(),
                                     eventId,
                                     listed.manifest().version(),
                                     eventId));
@@ -83,7 +82,7 @@ record VersionHistory(ResultsClient client, String eventId, List<ResultVersion> 
         return later.regions().stream().flatMap(regional -> {
             RegionalManifest manifest = regional.manifest();
             int baseVersion = earlierRegions.stream()
-                    .filter(reference -> reference.region().equals(manifest.region()))
+                    .filter(reference -> reference.resolveCell().equals(manifest.resolveCell()))
                     .mapToInt(RegionReference::version)
                     .findFirst()
                     .orElse(0);

@@ -49,7 +49,8 @@ final class ViewCommand extends OperatorCommand {
             if (output != null) {
                 Path directory = output.getStagingDirectory();
                 Files.writeString(
-                        new ExportLayout(directory).getIntervalsFile(), IntervalTable.formatCsv(view.regions()));
+                        new ExportLayout(directory).getIntervalsFile(),
+                        IntervalTable.formatCsv(view.regions(), view.missingRegions()));
                 Mappers.JSON
                         .writerWithDefaultPrettyPrinter()
                         .writeValue(directory.resolve("view.json").toFile(), view);
@@ -70,17 +71,21 @@ final class ViewCommand extends OperatorCommand {
                     regions.getFirst().parameters().resolveSettlementMethod(),
                     settlement.version(),
                     settlement.stage());
-            ShowCommand.printTotals(out, settlement.totals(), settlement.missingRegions(), regions);
+            ShowCommand.printTotals(out, settlement.totals(), settlement.describeMissingParts(), regions);
             out.println();
         }
         out.printf(
                 "View of event %s: %s. It is not stored, and no statement uses it.%n", view.eventId(), view.method());
-        ShowCommand.printTotals(out, view.totals(), view.missingRegions(), view.regions());
-        ShowCommand.printRegions(out, view.regions());
+        ShowCommand.printTotals(
+                out,
+                view.totals(),
+                EventManifest.describeMissingParts(view.missingRegions(), view.missingCells()),
+                view.regions());
+        ShowCommand.printRegions(out, view.regions(), view.missingRegions());
         view.regions().stream()
                 .filter(region -> region.parameters().lookBackDays() < VerificationParameters.MAX_LOOK_BACK_DAYS)
                 .forEach(region -> out.printf(
                         "Retention limits the look-back in %s to %d days.%n",
-                        region.region(), region.parameters().lookBackDays()));
+                        region.formatQualifiedName(), region.parameters().lookBackDays()));
     }
 }

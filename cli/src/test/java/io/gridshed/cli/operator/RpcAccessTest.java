@@ -65,6 +65,7 @@ class RpcAccessTest {
             Map.entry("RegionConnectorService", Set.of("center-1")),
             Map.entry("RegionConnectorService/FindUnreleasedEquipment", Set.of("center-1", "south-1")),
             Map.entry("RegionControlService", Set.of("center-1")),
+            Map.entry("RegionOperatorService", Set.of("north-1")),
             Map.entry("RegionReadingsService", Set.of("center-1")),
             Map.entry("RegionResultsService", Set.of("center-1", "north-1")),
             Map.entry("RegionResultsService/ComputeSummedLoad", Set.of("center-1")),

@@ -85,6 +85,7 @@ final class MethodVersion1Results {
                 1,
                 eventId,
                 region.name,
+                /* cell= */ null,
                 1,
                 "",
                 ResultStage.PROVISIONAL,

@@ -17,6 +17,7 @@ import io.gridshed.registry.format.ClusterVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +165,36 @@ public record ClusterConfig(
         if (!getSiteNames().contains(site)) {
             throw new InvalidInputException("--site=" + site + " must be one of " + getSiteNames());
         }
+    }
+
+    /**
+     * Expands the values of an option {@code --site}. A region stands for all of its cells, so a cell that shares its region's name is
+     * written as {@code north/north}.
+     *
+     * @throws InvalidInputException if a name is unknown
+     */
+    public List<String> resolveSites(Collection<String> names) {
+        CellMap cellMap = getCellMap();
+        List<String> sites = new ArrayList<>();
+        for (String name : names) {
+            int slashIndex = name.indexOf('/');
+            if (slashIndex >= 0) {
+                sites.add(cellMap.resolveCell(name.substring(0, slashIndex), name.substring(slashIndex + 1)));
+            } else if (cellMap.listRegions().contains(name)) {
+                sites.addAll(cellMap.listCells(name));
+            } else {
+                checkSite(name);
+                sites.add(name);
+            }
+        }
+        return sites.stream().distinct().toList();
+    }
+
+    /** Returns the nodes of the sites that {@link #resolveSites} finds for {@code name}. */
+    public List<NodeConfig> listNodes(String name) {
+        return resolveSites(List.of(name)).stream()
+                .flatMap(site -> getSiteNodes(site).stream())
+                .toList();
     }
 
     public Optional<NodeConfig> findNode(String id) {

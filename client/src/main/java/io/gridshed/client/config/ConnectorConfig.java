@@ -71,6 +71,13 @@ public record ConnectorConfig(String name, String kind, JsonNode settings, List<
                 .toList();
     }
 
+    /** Counts the cells with a process in the region of {@code cell}. */
+    public int countRegionCells(String cell, CellMap cellMap) {
+        return (int) cellMap.listCells(cellMap.getRegion(cell)).stream()
+                .filter(other -> !listProcesses(other).isEmpty())
+                .count();
+    }
+
     public Optional<ConnectorProcessConfig> findProcess(String processId) {
         return processes.stream()
                 .filter(process -> process.id().equals(processId))

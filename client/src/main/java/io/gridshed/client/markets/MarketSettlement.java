@@ -24,6 +24,7 @@ public record MarketSettlement(
      *
      * @param membersHash the SHA-256 of the homes in UTF-8 byte order, each followed by a line feed
      * @param deviceCount the devices of those homes, or one per home with the premises source, of which each region's sum has the measurable ones
+     * @param regions the load of each region or, under {@code REGION/CELL}, of each of its cells
      */
     public record Performance(
             MarketResource resource,

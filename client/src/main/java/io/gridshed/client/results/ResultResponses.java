@@ -9,6 +9,8 @@ import io.gridshed.settlement.results.RowChange;
 import io.gridshed.settlement.verification.DeviceReadings;
 import io.gridshed.settlement.verification.ResultRow;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON responses of the result routes. Versions are oldest first, and rows are in order of device index. */
 public final class ResultResponses {
@@ -16,13 +18,15 @@ public final class ResultResponses {
 
     public record RegionalVersions(List<PublishedManifest<RegionalManifest>> versions) {}
 
-    /** @param totals the sum over {@code regions}; it lacks {@code missingRegions} */
+    /** The fields mean what they do in {@link io.gridshed.settlement.results.EventManifest} and {@link ResultVersion}. */
     public record View(
             String eventId,
             String method,
             ResultTotals totals,
             List<String> missingRegions,
-            List<RegionalView> regions) {}
+            @Nullable List<String> missingCells,
+            List<RegionalView> regions,
+            @Nullable Map<String, ResultTotals> regionTotals) {}
 
     public record Rows(List<ResultRow> rows) {}
 

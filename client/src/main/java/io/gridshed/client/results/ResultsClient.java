@@ -20,6 +20,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result routes of the operator API. Thread-safe; every call blocks, and a failure is a {@link
@@ -86,10 +87,25 @@ public final class ResultsClient {
         return client.listAll(ApiRequest.createRequest("GET", NEWEST_VERSIONS_PATH), ResultVersion.class);
     }
 
-    /** Returns a region's own versions, oldest first. The region's nodes answer this too. */
+    /** Returns the versions of the cell that has published {@code manifest}, oldest first. */
+    public List<PublishedManifest<RegionalManifest>> listRegionalVersions(RegionalManifest manifest) {
+        return listRegionalVersions(manifest.eventId(), manifest.region(), manifest.cell());
+    }
+
     public List<PublishedManifest<RegionalManifest>> listRegionalVersions(String eventId, String region) {
+        return listRegionalVersions(eventId, region, /* cell= */ null);
+    }
+
+    /**
+     * Returns a cell's own versions, oldest first. The region's nodes answer this too.
+     *
+     * @param cell required if {@code region} has several
+     */
+    public List<PublishedManifest<RegionalManifest>> listRegionalVersions(
+            String eventId, String region, @Nullable String cell) {
         return client.sendRequest(
-                        ApiRequest.createRequest("GET", ResultPaths.VERSIONS_PATH, eventId, region),
+                        ApiRequest.createRequest("GET", ResultPaths.VERSIONS_PATH, eventId, region)
+                                .withQuery("cell", cell),
                         ResultResponses.RegionalVersions.class)
                 .versions();
     }
@@ -125,7 +141,7 @@ public final class ResultsClient {
     public Stream<RowChange> streamChanges(RegionalManifest manifest, int baseVersion) {
         int basePageCount = baseVersion == 0
                 ? 0
-                : listRegionalVersions(manifest.eventId(), manifest.region()).stream()
+                : listRegionalVersions(manifest).stream()
                         .map(PublishedManifest::manifest)
                         .filter(base -> base.version() == baseVersion)
                         .mapToInt(RegionalManifest::pageCount)
@@ -148,6 +164,7 @@ public final class ResultsClient {
                                 manifest.eventId(),
                                 manifest.region(),
                                 manifest.version())
+                        .withQuery("cell", manifest.cell())
                         .withQuery("device_id", deviceId),
                 DeviceProof.class);
     }
@@ -177,7 +194,8 @@ public final class ResultsClient {
     }
 
     private static ApiRequest createPageRequest(String path, RegionalManifest manifest, int page) {
-        return ApiRequest.createRequest("GET", path, manifest.eventId(), manifest.region(), manifest.version(), page);
+        return ApiRequest.createRequest("GET", path, manifest.eventId(), manifest.region(), manifest.version(), page)
+                .withQuery("cell", manifest.cell());
     }
 
     private static <T> Stream<T> streamPages(int pageCount, IntFunction<T> readPage) {

@@ -63,8 +63,9 @@ public final class CloudAdapter implements Adapter {
         var commands = new CommandReconciler(
                 context.link(), vendor, settings.batchSize(), () -> System.nanoTime() / 1_000_000, usage);
         context.link().subscribeToEnrollments(commands::attachDevice);
-        RateLimiter quota = RateLimiter.create(settings.requestsPerSecond());
-        RateLimiter usageQuota = RateLimiter.create(USAGE_QUOTA_FRACTION * settings.requestsPerSecond());
+        double requestsPerSecond = settings.requestsPerSecond() / context.regionCellCount();
+        RateLimiter quota = RateLimiter.create(requestsPerSecond);
+        RateLimiter usageQuota = RateLimiter.create(USAGE_QUOTA_FRACTION * requestsPerSecond);
         threads = List.of(
                 Thread.ofPlatform()
                         .name("vendor-commands")

@@ -9,7 +9,7 @@ import java.net.URI;
 /**
  * The {@code settings} of a connector of the kind {@code vendor_cloud}.
  *
- * @param requestsPerSecond the quota of one process
+ * @param requestsPerSecond the quota of one region, which its cells divide equally
  * @param batchSize the most devices or groups in one request
  */
 public record CloudSettings(

@@ -76,6 +76,7 @@ class VtnAdapterTest {
                 .startAdapter(new AdapterContext(
                         "acme",
                         "north",
+                        /* regionCellCount= */ 1,
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         300,
                         settings,

@@ -54,6 +54,21 @@ public record Route(
         T handleRequest(Request request) throws IOException;
     }
 
+    public Route withQueryParameter(String name, String description) {
+        Map<String, String> parameters = new LinkedHashMap<>(queryParameters);
+        parameters.put(name, description);
+        return new Route(
+                method,
+                path,
+                requiredPermission,
+                summary,
+                parameters,
+                requestContent,
+                maxBodyBytes,
+                responseContent,
+                handler);
+    }
+
     public Route withHandler(Handler newHandler) {
         return new Route(
                 method,
@@ -65,6 +80,16 @@ public record Route(
                 maxBodyBytes,
                 responseContent,
                 newHandler);
+    }
+
+    public static Handler writeAsJson(JsonHandler<?> handler) {
+        return (request, output) -> {
+            Object response = handler.handleRequest(request);
+            if (response instanceof StatusCodeProvider provider) {
+                request.setResponseStatus(provider.getStatusCode());
+            }
+            output.write(HttpServer.formatJson(response));
+        };
     }
 
     public static Builder defineRoute(
@@ -133,16 +158,6 @@ public record Route(
                     maxBodyBytes,
                     content,
                     handler);
-        }
-
-        private static Handler writeAsJson(JsonHandler<?> handler) {
-            return (request, output) -> {
-                Object response = handler.handleRequest(request);
-                if (response instanceof StatusCodeProvider provider) {
-                    request.setResponseStatus(provider.getStatusCode());
-                }
-                output.write(HttpServer.formatJson(response));
-            };
         }
     }
 }

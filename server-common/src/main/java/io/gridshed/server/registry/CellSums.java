@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Sums what the cells of a region report. */
 public final class CellSums {
     /** A region is in the first of these states in which one of its cells is. */
-    private static final Comparator<EventState> STATE_ORDER = Ordering.explicit(
+    public static final Comparator<EventState> STATE_ORDER = Ordering.explicit(
             EventState.ACTIVE,
             EventState.PAUSED,
             EventState.SCHEDULED,

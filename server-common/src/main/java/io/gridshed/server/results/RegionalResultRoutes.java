@@ -17,21 +17,30 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The routes for one region's versions. The center serves them for every region, and a region for itself. */
+/** The routes for one cell's versions. The center serves them for every cell, and a cell for those of its region. */
 public final class RegionalResultRoutes {
 
     private static final int PRECEDING_VERSION = -1;
 
+    private final CellResolver cells;
     private final Function<String, CellResultsClient> regionClients;
 
     private final ListedHashes listedHashes;
     private final Auditor auditor;
 
+    /** Finds the one cell that a request addresses. */
+    @FunctionalInterface
+    public interface CellResolver {
+        /** Throws if {@code region} has several cells and {@code cell} is none of them, or if this node does not serve the region. */
+        String resolveCell(String eventId, String region, @Nullable String cell);
+    }
+
     /** Runs a request for a version, and records it with its outcome. */
     @FunctionalInterface
     public interface Auditor {
-        void runRequest(Request request, ResultRequest body, Supplier<?> requestVersion);
+        void runRequest(Request request, String cell, ResultRequest body, Supplier<?> requestVersion);
     }
 
     /** The regional versions that the center has signed for. A rebuilt cell may have lost them. */
@@ -42,33 +51,38 @@ public final class RegionalResultRoutes {
     }
 
     private RegionalResultRoutes(
-            Function<String, CellResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
+            CellResolver cells,
+            Function<String, CellResultsClient> regionClients,
+            ListedHashes listedHashes,
+            Auditor auditor) {
+        this.cells = cells;
         this.auditor = auditor;
         this.regionClients = regionClients;
         this.listedHashes = listedHashes;
     }
 
     public static List<Route> createRoutes(
-            Function<String, CellResultsClient> regionClients, ListedHashes listedHashes) {
-        return createRoutes(regionClients, listedHashes, (_, _, requestVersion) -> {
+            CellResolver cells, Function<String, CellResultsClient> regionClients, ListedHashes listedHashes) {
+        return createRoutes(cells, regionClients, listedHashes, (_, _, _, requestVersion) -> {
             var _ = requestVersion.get();
         });
     }
 
-    /**
-     * @param regionClients returns a region's client, or throws if this node does not serve the region
-     */
+    /** @param regionClients returns a cell's client */
     public static List<Route> createRoutes(
-            Function<String, CellResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
-        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes, auditor);
+            CellResolver cells,
+            Function<String, CellResultsClient> regionClients,
+            ListedHashes listedHashes,
+            Auditor auditor) {
+        RegionalResultRoutes routes = new RegionalResultRoutes(cells, regionClients, listedHashes, auditor);
         return List.of(
-                Route.defineRoute(
+                defineRoute(
                                 "GET",
                                 ResultPaths.VERSIONS_PATH,
                                 Permission.READ_EVENTS,
                                 "List a region's result versions of an event")
                         .respondWithJson(ResultResponses.RegionalVersions.class, routes::listVersions),
-                Route.defineRoute(
+                defineRoute(
                                 "POST",
                                 ResultPaths.VERSIONS_PATH,
                                 Permission.REQUEST_RESULTS,
@@ -76,7 +90,7 @@ public final class RegionalResultRoutes {
                         .acceptJson(ResultRequest.class)
                         .respondWithJson(ResultResponses.RegionalVersions.class, routes::requestVersion),
                 relayJson(
-                        Route.defineRoute(
+                        defineRoute(
                                         "GET",
                                         ResultPaths.ROWS_PATH,
                                         Permission.READ_READINGS,
@@ -85,7 +99,7 @@ public final class RegionalResultRoutes {
                         ResultResponses.Rows.class,
                         routes::readRows),
                 relayJson(
-                        Route.defineRoute(
+                        defineRoute(
                                 "GET",
                                 ResultPaths.EVIDENCE_PATH,
                                 Permission.READ_READINGS,
@@ -93,7 +107,7 @@ public final class RegionalResultRoutes {
                         ResultResponses.Evidence.class,
                         request -> routes.readPage(request, PageView.PAGE_VIEW_EVIDENCE, 0)),
                 relayJson(
-                        Route.defineRoute(
+                        defineRoute(
                                         "GET",
                                         ResultPaths.CHANGES_PATH,
                                         Permission.READ_READINGS,
@@ -103,7 +117,7 @@ public final class RegionalResultRoutes {
                         ResultResponses.Changes.class,
                         routes::readChanges),
                 relayJson(
-                        Route.defineRoute(
+                        defineRoute(
                                         "GET",
                                         ResultPaths.PROOF_PATH,
                                         Permission.READ_READINGS,
@@ -111,6 +125,11 @@ public final class RegionalResultRoutes {
                                 .addQueryParameter("device_id", "The device. Required."),
                         DeviceProof.class,
                         routes::readProof));
+    }
+
+    private static Route.Builder defineRoute(String method, String path, Permission permission, String summary) {
+        return Route.defineRoute(method, path, permission, summary)
+                .addQueryParameter("cell", "The cell whose chain is meant. Required if the region has several.");
     }
 
     private static Route relayJson(Route.Builder route, Class<?> responseType, Function<Request, ByteString> readJson) {
@@ -126,7 +145,11 @@ public final class RegionalResultRoutes {
     private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
         CellResultsClient client = getClient(request);
         ResultRequest body = request.readJson(ResultRequest.class);
-        auditor.runRequest(request, body, () -> client.requestVersion(VersionRequests.createRequest(body, request)));
+        auditor.runRequest(
+                request,
+                getCell(request),
+                body,
+                () -> client.requestVersion(VersionRequests.createRequest(body, request)));
         return listVersions(request);
     }
 
@@ -167,11 +190,18 @@ public final class RegionalResultRoutes {
     }
 
     private String findListedHash(Request request) {
-        return listedHashes.findHash(getEventId(request), request.getPathParameter("region"), getVersion(request));
+        return listedHashes.findHash(getEventId(request), getCell(request), getVersion(request));
     }
 
     private CellResultsClient getClient(Request request) {
-        return regionClients.apply(request.getPathParameter("region"));
+        return regionClients.apply(getCell(request));
+    }
+
+    private String getCell(Request request) {
+        return cells.resolveCell(
+                getEventId(request),
+                request.getPathParameter("region"),
+                request.findQueryParameter("cell").orElse(null));
     }
 
     private static String getEventId(Request request) {

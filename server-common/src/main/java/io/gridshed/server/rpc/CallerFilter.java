@@ -30,7 +30,8 @@ record CallerFilter(NodeConfig node, LiveConfig liveConfig) implements ServerInt
         Status refusal;
         if (callerSite.isEmpty()) {
             refusal = Status.UNAUTHENTICATED.withDescription(PeerCertificates.describeRefusal(node.id(), callerId));
-        } else if (RpcAccess.isPermitted(method, callerSite.get(), node.site())) {
+        } else if (RpcAccess.isPermitted(
+                method, callerSite.get(), node.site(), liveConfig.getConfig().getCellMap())) {
             return next.startCall(call, headers);
         } else {
             refusal = Status.PERMISSION_DENIED.withDescription(

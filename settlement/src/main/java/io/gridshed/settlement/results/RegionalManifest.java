@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of one region's result for an event. Its rows are a pure function of the cut and the parameters.
+ * One version of one cell's result for an event. Its rows are a pure function of the cut and the parameters.
  *
  * @param version see {@link Manifest#version}
  * @param previousHash the hash of the preceding version's manifest; empty in the first version
@@ -19,6 +19,7 @@ public record RegionalManifest(
         int formatVersion,
         String eventId,
         String region,
+        @Nullable String cell,
         int version,
         String previousHash,
         ResultStage stage,
@@ -44,7 +45,7 @@ public record RegionalManifest(
                 && !parameters.windowStart().isBefore(earlier.parameters.windowEnd());
     }
 
-    /** The last entries of the region's two logs that the version takes into account. */
+    /** The last entries of the cell's two logs that the version takes into account. */
     public record Cut(long controlIndex, long readingsIndex) {}
 
     /**

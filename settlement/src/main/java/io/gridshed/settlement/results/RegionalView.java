@@ -3,9 +3,10 @@ package io.gridshed.settlement.results;
 import io.gridshed.settlement.verification.VerificationParameters;
 import org.jspecify.annotations.Nullable;
 
-/** A region's figures under a method of the caller's choice. They are neither stored nor signed, and settle nothing. */
+/** A cell's figures under a method of the caller's choice. They are neither stored nor signed, and settle nothing. */
 public record RegionalView(
         String region,
+        @Nullable String cell,
         RegionalManifest.Cut cut,
         VerificationParameters parameters,
         ResultTotals totals,

@@ -9,9 +9,12 @@ import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.RunCells;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The devices of one partition under dense indexes. Immutable after construction. */
@@ -46,8 +49,11 @@ final class DeviceFacts {
         }
     }
 
-    /** @param acknowledgedMicros {@link RunFacts#NEVER} if no attempt was acknowledged */
-    record Move(String destination, long sentMicros, long acknowledgedMicros) {}
+    /**
+     * @param destinations the cell, or every cell of the region if the history does not name it
+     * @param acknowledgedMicros {@link RunFacts#NEVER} if no attempt was acknowledged
+     */
+    record Move(List<String> destinations, long sentMicros, long acknowledgedMicros) {}
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final List<Attributes> attributes = new ArrayList<>();
@@ -55,14 +61,14 @@ final class DeviceFacts {
     /** Has no device. */
     DeviceFacts() {}
 
-    DeviceFacts(HistorySource source, ListMultimap<String, OperatorRecord> attemptsByRequestId) {
+    DeviceFacts(HistorySource source, ListMultimap<String, OperatorRecord> attemptsByRequestId, RunCells cells) {
         Interner<Attributes> interner = Interners.newStrongInterner();
         source.forEachRow(
                 HistoryTables.DEVICES,
                 row -> addDevice(
                         row.deviceId(),
                         interner.intern(new Attributes(
-                                List.of(row.region()),
+                                row.cell().isEmpty() ? cells.listCells(row.region()) : List.of(row.cell()),
                                 List.of(),
                                 row.feeder(),
                                 row.substation(),
@@ -80,17 +86,19 @@ final class DeviceFacts {
                     || request.stream().allMatch(other -> other.outcome() == OperatorRecord.Outcome.REFUSED)) {
                 continue;
             }
-            var move = new Move(
-                    destination,
-                    attempt.sentMicros(),
-                    request.stream()
-                            .filter(other -> other.outcome() == OperatorRecord.Outcome.ACKNOWLEDGED)
-                            .mapToLong(OperatorRecord::receivedMicros)
-                            .min()
-                            .orElse(RunFacts.NEVER));
+            Optional<OperatorRecord> acknowledgement = request.stream()
+                    .filter(other -> other.outcome() == OperatorRecord.Outcome.ACKNOWLEDGED)
+                    .min(Comparator.comparingLong(OperatorRecord::receivedMicros));
             for (int device : findIndexes(attempt.deviceIds())) {
+                var move = new Move(
+                        acknowledgement
+                                .map(other -> other.destinationCells().get(getDeviceId(device)))
+                                .map(List::of)
+                                .orElseGet(() -> cells.listCells(destination)),
+                        attempt.sentMicros(),
+                        acknowledgement.map(OperatorRecord::receivedMicros).orElse(RunFacts.NEVER));
                 Attributes old = attributes.get(device);
-                List<String> regions = Stream.concat(old.regions().stream(), Stream.of(destination))
+                List<String> regions = Stream.concat(old.regions().stream(), move.destinations().stream())
                         .distinct()
                         .toList();
                 attributes.set(
@@ -161,7 +169,7 @@ final class DeviceFacts {
                         current.moves().stream()
                                 .filter(move ->
                                         move.sentMicros() <= toMicros && move.acknowledgedMicros() >= lastSentMicros)
-                                .map(Move::destination))
+                                .flatMap(move -> move.destinations().stream()))
                 .distinct()
                 .toList();
     }

@@ -55,10 +55,12 @@ final class RefusalChecker extends PromiseChecker {
         }
         boolean isInScope = event.scopeRegion == null
                 ? attempt.scope() == null || attempt.scope().isTextual()
-                : event.scopeRegion.equals(region);
+                : event.scopeRegion.equals(facts.cells.getRegion(region));
+        // Only an event for all regions may run in a region's other cells.
+        boolean runsInPart = event.scopeRegion != null && facts.cells.isSplit(event.scopeRegion);
         checkCase(
                 !attempt.effectiveRegions().contains(region)
-                        && (!isInScope || attempt.refusedRegions().contains(region)),
+                        && (!isInScope || (attempt.refusedRegions().contains(region) && !runsInPart)),
                 () -> describeAttempt(attempt) + " was not refused for the cut-off region=" + region);
     }
 

@@ -8,6 +8,7 @@ import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ResultRecord;
+import io.gridshed.simulator.history.RunCells;
 import io.gridshed.simulator.history.RunRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -35,11 +36,12 @@ final class RunFacts {
     /** The names of the promises that the run must put to the test. */
     final List<String> claimedPromises;
 
-    /** All attempts, in the order in which they were sent. */
+    /** All attempts, in the order in which they were sent. Here and in the checkers, a region means a cell. */
     final List<OperatorRecord> attempts;
 
     final ImmutableListMultimap<String, OperatorRecord> attemptsByRequestId;
     final List<ResultRecord> manifests;
+    final RunCells cells;
     final DeviceFacts devices;
     final DeviceStates deviceStates;
     final FaultTimeline faults;
@@ -57,7 +59,8 @@ final class RunFacts {
         manifests = run.manifests;
         faults = run.faults;
         events = run.events;
-        devices = new DeviceFacts(partition, attemptsByRequestId);
+        cells = run.cells;
+        devices = new DeviceFacts(partition, attemptsByRequestId, cells);
         deviceStates = new DeviceStates(devices.getCount());
         vendorQueues = new VendorQueues(this);
     }
@@ -70,7 +73,8 @@ final class RunFacts {
         endMicros = run.startMicros() + Math.round(run.durationSeconds() * MICROS_PER_SECOND);
         intervalSeconds = run.intervalSeconds();
         claimedPromises = run.promises();
-        attempts = source.readRecords(HistoryFile.OPERATOR).stream()
+        cells = run.getCells();
+        attempts = RunCells.readAttempts(source).stream()
                 .sorted(comparingLong(OperatorRecord::sentMicros))
                 .toList();
         attemptsByRequestId = Multimaps.index(attempts, OperatorRecord::requestId);

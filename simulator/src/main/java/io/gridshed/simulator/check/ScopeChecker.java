@@ -38,7 +38,10 @@ final class ScopeChecker extends PromiseChecker {
         }
         DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
         checkCase(
-                (event.scopeRegion == null || attributes.regions().contains(event.scopeRegion))
+                (event.scopeRegion == null
+                                || attributes.regions().stream()
+                                        .map(facts.cells::getRegion)
+                                        .anyMatch(event.scopeRegion::equals))
                         && (event.scopeFeeder == null || event.scopeFeeder.equals(attributes.feeder()))
                         && (event.scopeSubstation == null
                                 || attributes.substation().isEmpty()

@@ -84,7 +84,7 @@ final class RegistryRequests extends RequestSource {
         context.history()
                 .appendRow(
                         HistoryTables.DEVICES,
-                        new DeviceRow(deviceId, region, feeder, type.name(), false, false, "", "", connector, ""));
+                        new DeviceRow(deviceId, region, feeder, type.name(), false, false, "", "", connector, "", ""));
         fixedColumns.put(
                 deviceId,
                 Map.of(

@@ -21,6 +21,7 @@ import io.gridshed.simulator.history.ReferenceClock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -376,7 +377,10 @@ final class SimulatedOperator {
                 event == null ? null : event.restoreWindowS(),
                 description.requestedEndMicros(),
                 description.destinationRegion(),
-                OperatorRecord.RequestedStep.describeSteps(description.steps()));
+                OperatorRecord.RequestedStep.describeSteps(description.steps()),
+                response.effectiveCells(),
+                response.refusedCells(),
+                Map.of());
     }
 
     private static OperationResponse createUnknownOutcome(String detail) {

@@ -62,9 +62,7 @@ final class SimulationHistory implements HistorySource {
                 SimulationParameters.READING_INTERVAL_SECONDS,
                 /* shardCount= */ 0,
                 /* promises= */ List.of(),
-                SimulatedConfiguration.createConfig(parameters).nodes().stream()
-                        .map(RunRecord.Node::fromConfig)
-                        .toList());
+                RunRecord.Node.listNodes(SimulatedConfiguration.createConfig(parameters)));
     }
 
     @Override

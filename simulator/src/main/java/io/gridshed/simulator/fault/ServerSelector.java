@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import io.gridshed.client.config.ClusterConfig;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code servers}, {@code from} or {@code to} argument of a step. A node must match every filter that is set.
  *
  * @param site {@code center} or a region; {@code region} is a synonym
+ * @param cell one cell, such as {@code north-b}. Without it, the other filters apply to each cell of a region.
  * @param zone a zone's name, or {@link #LEADER_ZONE}
  * @param role the node's role in its site's control log when the step runs
  * @param connector a connector's name, or {@link #ALL_CONNECTORS}. Its processes are selected in place of nodes: with the role {@code
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ServerSelector(
         @Nullable String region,
         @Nullable String site,
+        @Nullable String cell,
         @Nullable String zone,
         Role role,
         @Nullable String node,
@@ -51,9 +54,15 @@ public record ServerSelector(
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static ServerSelector ofName(String name) {
         return switch (name) {
-            case ClusterConfig.CENTER -> new ServerSelector(null, name, null, Role.ALL, null, null, null);
-            case "all" -> new ServerSelector(null, null, null, Role.ALL, null, null, null);
-            default -> new ServerSelector(null, null, null, Role.ALL, null, name, null);
+            case ClusterConfig.CENTER -> new ServerSelector(null, name, null, null, Role.ALL, null, null, null);
+            case "all" -> new ServerSelector(null, null, null, null, Role.ALL, null, null, null);
+            default -> new ServerSelector(null, null, null, null, Role.ALL, null, name, null);
         };
+    }
+
+    /** Returns the sites that {@link #site} and {@link #cell} allow. */
+    public List<String> listSites(ClusterConfig config) {
+        return (site == null ? config.getSiteNames() : config.resolveSites(List.of(site)))
+                .stream().filter(name -> cell == null || cell.equals(name)).toList();
     }
 }

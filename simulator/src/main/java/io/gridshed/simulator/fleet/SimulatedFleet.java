@@ -304,7 +304,7 @@ public final class SimulatedFleet implements Fleet {
         try (BlockFileWriter file = options.history().createDeviceRows(fileNumber)) {
             shardDevices.stream().filter(population::isPermanentlyOffline).forEach(device -> {
                 PartitionWriter rows = file.getPartition(partitions.getPartition(device));
-                rows.addDevice(population.toHistoryRow(device));
+                rows.addDevice(population.toHistoryRow(device, /* cell= */ ""));
                 rows.addLogRow(nowMicros, device, DeviceLogKind.LINK_DOWN, null, 0, 0);
             });
         }

@@ -50,6 +50,7 @@ final class BlockDecoder {
                 readText(),
                 readText(),
                 readText(),
+                readText(),
                 readText());
     }
 

@@ -7,6 +7,7 @@ package io.gridshed.simulator.history;
  * @param substation empty if unknown
  * @param transport as a scenario names it; empty if unknown
  * @param vendorCloud the name of its cloud; empty if it has none, or if unknown
+ * @param cell the one that first owns it; empty if unknown
  */
 public record DeviceRow(
         String deviceId,
@@ -18,9 +19,36 @@ public record DeviceRow(
         String linkClass,
         String substation,
         String transport,
-        String vendorCloud) {
+        String vendorCloud,
+        String cell) {
+    /** Describes a device whose cell is unknown. */
+    public DeviceRow(
+            String deviceId,
+            String region,
+            String feeder,
+            String deviceType,
+            boolean isExempt,
+            boolean isOptedOut,
+            String linkClass,
+            String substation,
+            String transport,
+            String vendorCloud) {
+        this(
+                deviceId,
+                region,
+                feeder,
+                deviceType,
+                isExempt,
+                isOptedOut,
+                linkClass,
+                substation,
+                transport,
+                vendorCloud,
+                /* cell= */ "");
+    }
+
     public DeviceRow(
             String deviceId, String region, String feeder, String deviceType, boolean isExempt, boolean isOptedOut) {
-        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "", "", "");
+        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "", "", "", "");
     }
 }

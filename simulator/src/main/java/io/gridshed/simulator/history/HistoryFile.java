@@ -24,6 +24,8 @@ public record HistoryFile<T>(String baseName, Class<T> recordType, boolean isCom
             new HistoryFile<>("premises-results", PremisesResultRecord.class, false);
     public static final HistoryFile<ResultRowRecord> RESULT_ROWS =
             new HistoryFile<>("result-rows", ResultRowRecord.class, true);
+    public static final HistoryFile<PaymentRunRecord> PAYMENT_RUNS =
+            new HistoryFile<>("payment-runs", PaymentRunRecord.class, false);
     public static final HistoryFile<ServerFaultRecord> SERVER_FAULTS =
             new HistoryFile<>("server-faults", ServerFaultRecord.class, false);
     public static final HistoryFile<TruthRecord> TRUTH = new HistoryFile<>("truth", TruthRecord.class, false);

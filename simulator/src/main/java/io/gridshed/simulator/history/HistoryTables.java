@@ -45,7 +45,8 @@ public final class HistoryTables {
                     "link_class",
                     "substation",
                     "transport",
-                    "vendor_cloud");
+                    "vendor_cloud",
+                    "cell");
         }
 
         @Override
@@ -64,7 +65,8 @@ public final class HistoryTables {
                     .addText(row.linkClass())
                     .addText(row.substation())
                     .addText(row.transport())
-                    .addText(row.vendorCloud());
+                    .addText(row.vendorCloud())
+                    .addText(row.cell());
         }
 
         @Override
@@ -79,7 +81,8 @@ public final class HistoryTables {
                     cells.get(6).getOptionalText(),
                     cells.get(7).getOptionalText(),
                     cells.get(8).getOptionalText(),
-                    cells.get(9).getOptionalText());
+                    cells.get(9).getOptionalText(),
+                    cells.get(10).getOptionalText());
         }
 
         private static boolean parseBoolean(Column cell) {

@@ -2,10 +2,12 @@ package io.gridshed.simulator.history;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.operator.TargetStep;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param requestedEndMicros the end in the request, if it names one as a time
  * @param destinationRegion set by {@code move_devices}
  * @param steps those in the request
+ * @param effectiveCells like {@code refusedCells}, as in the response
+ * @param destinationCells by device, after an acknowledged move to a region of several cells
  */
 public record OperatorRecord(
         String requestId,
@@ -43,7 +47,10 @@ public record OperatorRecord(
         @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds,
         @JsonProperty("requested_end_us") @Nullable Long requestedEndMicros,
         @Nullable String destinationRegion,
-        @Nullable List<RequestedStep> steps) {
+        @Nullable List<RequestedStep> steps,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> effectiveCells,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> refusedCells,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> destinationCells) {
     public static final String SUBMIT_EVENT = "submit_event";
     public static final String AMEND_EVENT = "amend_event";
     public static final String CANCEL_EVENT = "cancel_event";
@@ -55,6 +62,36 @@ public record OperatorRecord(
         effectiveRegions = requireNonNullElse(effectiveRegions, List.of());
         refusedRegions = requireNonNullElse(refusedRegions, List.of());
         deviceIds = requireNonNullElse(deviceIds, List.of());
+        effectiveCells = requireNonNullElse(effectiveCells, List.of());
+        refusedCells = requireNonNullElse(refusedCells, List.of());
+        destinationCells = requireNonNullElse(destinationCells, Map.of());
+    }
+
+    OperatorRecord withRegions(List<String> effective, List<String> refused) {
+        return new OperatorRecord(
+                requestId,
+                action,
+                atSeconds,
+                eventId,
+                sentMicros,
+                receivedMicros,
+                outcome,
+                effective,
+                refused,
+                deviceIds,
+                scope,
+                hardEndMicros,
+                eventRevision,
+                targetMegawatts,
+                startMicros,
+                endMicros,
+                restoreWindowSeconds,
+                requestedEndMicros,
+                destinationRegion,
+                steps,
+                effectiveCells,
+                refusedCells,
+                destinationCells);
     }
 
     public record RequestedStep(

@@ -63,7 +63,8 @@ public final class PartitionWriter implements AcknowledgementLog {
                 row.linkClass(),
                 row.substation(),
                 row.transport(),
-                row.vendorCloud());
+                row.vendorCloud(),
+                row.cell());
         ByteWriter bytes = beginRow(
                         BinaryTable.DEVICES,
                         DeviceIds.parseNumber(row.deviceId()),

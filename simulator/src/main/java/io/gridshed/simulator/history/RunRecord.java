@@ -1,9 +1,14 @@
 package io.gridshed.simulator.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.CellMap;
+import io.gridshed.client.config.ClusterConfig;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a run, written when the timeline starts.
@@ -28,13 +33,28 @@ public record RunRecord(
     /** The version of the whole history directory's format. */
     public static final int FORMAT_VERSION = 1;
 
-    /** @param site a region's name, or {@code center} */
+    /**
+     * @param site a cell's name, or {@code center}
+     * @param region null unless the site is one of a region's several cells
+     */
     public record Node(
             String nodeId,
             String site,
-            @JsonProperty("is_voter") boolean isVoter) {
-        public static Node fromConfig(NodeConfig node) {
-            return new Node(node.id(), node.site(), node.role() == NodeConfig.Role.VOTER);
+            @JsonProperty("is_voter") boolean isVoter,
+            @Nullable String region) {
+        public Node(String nodeId, String site, boolean isVoter) {
+            this(nodeId, site, isVoter, /* region= */ null);
+        }
+
+        public static List<Node> listNodes(ClusterConfig config) {
+            CellMap cellMap = config.getCellMap();
+            return config.nodes().stream()
+                    .map(node -> new Node(
+                            node.id(),
+                            node.site(),
+                            node.isVoter(),
+                            cellMap.findVisibleName(node.site()) == null ? null : cellMap.getRegion(node.site())))
+                    .toList();
         }
     }
 
@@ -63,5 +83,12 @@ public record RunRecord(
                 0,
                 List.of(),
                 List.of());
+    }
+
+    @JsonIgnore
+    public RunCells getCells() {
+        Map<String, String> regionByCell = new HashMap<>();
+        nodes.forEach(node -> regionByCell.compute(node.site(), (_, _) -> node.region()));
+        return new RunCells(regionByCell);
     }
 }

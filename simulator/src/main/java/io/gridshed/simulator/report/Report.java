@@ -3,6 +3,7 @@ package io.gridshed.simulator.report;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.PaymentRunRecord;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
 import java.util.List;
@@ -26,6 +27,7 @@ public record Report(
         long violationCount,
         List<Step> steps,
         List<Event> events,
+        List<PaymentRunRecord> paymentRuns,
         Backlog backlog,
         OutageReturns outageReturns,
         @Nullable StartupRecord startup,
@@ -41,6 +43,7 @@ public record Report(
      * @param selectedCount the devices of the request's first round; for a cancel, those that were still assigned
      * @param onlineCount the selected devices whose link stayed up for 60 s
      * @param notReleasedCount for a cancel, the online devices that had not applied a release at the end of the run
+     * @param cells only those of the regions that have several
      * @param fromPowerReturn null unless a node started while the request was waiting to take effect
      */
     @JsonInclude(JsonInclude.Include.ALWAYS)
@@ -75,18 +78,30 @@ public record Report(
             @JsonProperty("worst_region_reach_p99_s") @Nullable
             Double worstRegionReachP99Seconds,
 
+            @Nullable String worstCell,
+
+            @JsonProperty("worst_cell_first_applied_s") @Nullable
+            Double worstCellFirstAppliedSeconds,
+
+            @JsonProperty("worst_cell_reach_p95_s") @Nullable
+            Double worstCellReachP95Seconds,
+
+            @JsonProperty("worst_cell_reach_p99_s") @Nullable
+            Double worstCellReachP99Seconds,
+
             @JsonProperty("confirmed_fraction_at_60_s") @Nullable
             Double confirmedFractionAt60Seconds,
 
             @Nullable Integer notReleasedCount,
             Map<String, Reach> regions,
+            Map<String, Reach> cells,
             Map<String, Reach> linkClasses,
             Map<String, Reach> transports,
             @JsonProperty("reach_p95_s_by_transport") Map<String, Double> reachP95SecondsByTransport,
             @Nullable PowerReturn fromPowerReturn,
             Cost.Step cost) {}
 
-    /** The reach of a step among the devices of one region, link class or transport. */
+    /** The reach of a step among the devices of one region, cell, link class or transport. */
     @JsonInclude(JsonInclude.Include.ALWAYS)
     public record Reach(
             int selectedCount,

@@ -9,6 +9,7 @@ import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.RunCells;
 import io.gridshed.simulator.history.RunRecord;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
@@ -37,7 +38,7 @@ public final class ReportBuilder {
         this.history = history;
         run = history.readRun();
 
-        requests = RequestAttempts.groupAttempts(history.readRecords(HistoryFile.OPERATOR)).stream()
+        requests = RequestAttempts.groupAttempts(RunCells.readAttempts(history)).stream()
                 .filter(request -> !request.getEventId().startsWith(FeederEvents.EVENT_ID_PREFIX))
                 .toList();
         simulators = history.readRecords(HistoryFile.SIMULATOR);
@@ -69,6 +70,7 @@ public final class ReportBuilder {
                 violationCount,
                 buildSteps(measures, new StepSamples.RunContext(run, nodeStartMicros, costs)),
                 buildEvents(measures),
+                history.readRecords(HistoryFile.PAYMENT_RUNS),
                 measures.backlog.buildBacklog(),
                 measures.outageReturns.buildReturns(),
                 history.readRecords(HistoryFile.STARTUP).stream()

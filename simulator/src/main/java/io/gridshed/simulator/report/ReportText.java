@@ -2,6 +2,7 @@ package io.gridshed.simulator.report;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.FormatMethod;
+import io.gridshed.client.payments.PaymentRun;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
 import java.util.ArrayList;
@@ -24,6 +25,10 @@ public final class ReportText {
                 + " us_per_command simulator_us confirmed_60_s");
         report.steps().forEach(text::addStep);
         report.events().forEach(text::addResult);
+        report.paymentRuns()
+                .forEach(run -> text.addLine(
+                        "Payment run %d: %,d lines for %s in %.1f s",
+                        run.run(), run.lineCount(), PaymentRun.formatCents(run.amountCents()), run.durationSeconds()));
         text.addRecoveries(report);
         report.statusLatency()
                 .forEach((subject, latency) -> text.addLine(
@@ -53,7 +58,7 @@ public final class ReportText {
                 toNumber(step.cost().simulatorMicrosPerCommand()),
                 100 * toNumber(step.confirmedFractionAt60Seconds()));
         for (Map<String, Report.Reach> groups :
-                Iterables.filter(List.of(step.linkClasses(), step.transports()), map -> map.size() > 1)) {
+                Iterables.filter(List.of(step.cells(), step.linkClasses(), step.transports()), map -> map.size() > 1)) {
             groups.forEach((name, reach) -> addLine(
                     "  %-15s %,9d %14.2f %6.2f %6.2f %78.2f%%",
                     name,

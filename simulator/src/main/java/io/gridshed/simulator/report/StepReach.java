@@ -80,7 +80,7 @@ final class StepReach {
                 continue; // An opt-out, an exemption or an earlier request had released it.
             }
             if (target.appliedMicros != NEVER && target.appliedMicros >= sentMicros) {
-                samples.firstAppliedSecondsByRegion.merge(
+                samples.firstAppliedSecondsByCell.merge(
                         target.round.region(), (target.appliedMicros - sentMicros) / 1e6, Math::min);
             }
             boolean isOnline = isOnline(entry.getIntKey(), outages);

@@ -2,6 +2,7 @@ package io.gridshed.simulator.report;
 
 import com.google.common.collect.Maps;
 import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.RunCells;
 import io.gridshed.simulator.history.RunRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The reach times of one request, among the devices of some partitions. */
 final class StepSamples {
-    final Map<String, Double> firstAppliedSecondsByRegion = new HashMap<>();
+    final Map<String, Double> firstAppliedSecondsByCell = new HashMap<>();
     int notReleasedCount;
 
     private final ReachSamples fleetSamples = new ReachSamples();
-    private final Map<String, ReachSamples> regionSamples = new HashMap<>();
+    private final Map<String, ReachSamples> cellSamples = new HashMap<>();
     private final Map<String, ReachSamples> linkSamples = new HashMap<>();
     private final Map<String, ReachSamples> transportSamples = new HashMap<>();
-    private final Map<String, ReachSamples> regionAppliedSamples = new HashMap<>();
+    private final Map<String, ReachSamples> cellAppliedSamples = new HashMap<>();
 
     /**
      * What all steps of a run are measured against.
@@ -31,28 +32,23 @@ final class StepSamples {
     record RunContext(RunRecord run, NavigableSet<Long> nodeStartMicros, CostReporter costs) {}
 
     void addDevice(
-            String region,
-            String transport,
-            String linkClass,
-            double seconds,
-            double appliedSeconds,
-            boolean isOnline) {
+            String cell, String transport, String linkClass, double seconds, double appliedSeconds, boolean isOnline) {
         fleetSamples.addDevice(seconds, isOnline);
-        regionSamples.computeIfAbsent(region, _ -> new ReachSamples()).addDevice(seconds, isOnline);
-        regionAppliedSamples.computeIfAbsent(region, _ -> new ReachSamples()).addDevice(appliedSeconds, isOnline);
+        cellSamples.computeIfAbsent(cell, _ -> new ReachSamples()).addDevice(seconds, isOnline);
+        cellAppliedSamples.computeIfAbsent(cell, _ -> new ReachSamples()).addDevice(appliedSeconds, isOnline);
         transportSamples.computeIfAbsent(transport, _ -> new ReachSamples()).addDevice(seconds, isOnline);
         linkSamples.computeIfAbsent(linkClass, _ -> new ReachSamples()).addDevice(seconds, isOnline);
     }
 
     void addSamples(StepSamples other) {
-        other.firstAppliedSecondsByRegion.forEach(
-                (region, seconds) -> firstAppliedSecondsByRegion.merge(region, seconds, Math::min));
+        other.firstAppliedSecondsByCell.forEach(
+                (cell, seconds) -> firstAppliedSecondsByCell.merge(cell, seconds, Math::min));
         notReleasedCount += other.notReleasedCount;
         fleetSamples.addSamples(other.fleetSamples);
-        addGroups(regionSamples, other.regionSamples);
+        addGroups(cellSamples, other.cellSamples);
         addGroups(linkSamples, other.linkSamples);
         addGroups(transportSamples, other.transportSamples);
-        addGroups(regionAppliedSamples, other.regionAppliedSamples);
+        addGroups(cellAppliedSamples, other.cellAppliedSamples);
     }
 
     private static void addGroups(Map<String, ReachSamples> groups, Map<String, ReachSamples> otherGroups) {
@@ -68,11 +64,15 @@ final class StepSamples {
         Map<String, Double> p95SecondsByTransport = new TreeMap<>();
         transports.forEach((name, reach) -> p95SecondsByTransport.compute(name, (_, _) -> reach.p95Seconds()));
         Report.Reach fleet = fleetSamples.buildReach();
-        Map<String, Report.Reach> regions =
-                new TreeMap<>(Maps.transformValues(regionSamples, ReachSamples::buildReach));
-        Map<String, Report.Reach> appliedRegions =
-                Map.copyOf(Maps.transformValues(regionAppliedSamples, ReachSamples::buildReach));
+        RunCells runCells = context.run().getCells();
+        Map<String, Report.Reach> cells = new TreeMap<>(Maps.transformValues(cellSamples, ReachSamples::buildReach));
+        Map<String, Report.Reach> regions = buildRegions(cellSamples, runCells);
+        Map<String, Report.Reach> appliedRegions = buildRegions(cellAppliedSamples, runCells);
+        Map<String, Double> firstAppliedSecondsByRegion = new HashMap<>();
+        firstAppliedSecondsByCell.forEach(
+                (cell, seconds) -> firstAppliedSecondsByRegion.merge(runCells.getRegion(cell), seconds, Math::min));
         Double firstAppliedSeconds = findMaximum(firstAppliedSecondsByRegion, seconds -> seconds);
+        Double worstCellP95Seconds = findMaximum(cells, Report.Reach::p95Seconds);
         Double worstP95Seconds = findMaximum(regions, Report.Reach::p95Seconds);
         Double worstP99Seconds = findMaximum(regions, Report.Reach::p99Seconds);
         return new Report.Step(
@@ -86,16 +86,21 @@ final class StepSamples {
                 firstAppliedSeconds,
                 findMaximum(appliedRegions, Report.Reach::p95Seconds),
                 findMaximum(appliedRegions, Report.Reach::p99Seconds),
-                findMaximum(regionAppliedSamples, ReachSamples::getMaximumSeconds),
+                findMaximum(cellAppliedSamples, ReachSamples::getMaximumSeconds),
                 fleet.p50Seconds(),
                 fleet.p95Seconds(),
                 fleet.p99Seconds(),
                 findRegionWithP95(regions, worstP95Seconds),
                 worstP95Seconds,
                 worstP99Seconds,
+                findRegionWithP95(cells, worstCellP95Seconds),
+                findMaximum(firstAppliedSecondsByCell, seconds -> seconds),
+                worstCellP95Seconds,
+                findMaximum(cells, Report.Reach::p99Seconds),
                 fleet.confirmedFractionAt60Seconds(),
                 request.hasAction(OperatorRecord.CANCEL_EVENT) && request.mayHaveEffect() ? notReleasedCount : null,
                 regions,
+                Maps.filterKeys(cells, runCells.regionByCell()::containsKey),
                 new TreeMap<>(Maps.transformValues(linkSamples, ReachSamples::buildReach)),
                 transports,
                 p95SecondsByTransport,
@@ -103,6 +108,14 @@ final class StepSamples {
                         ? null
                         : findPowerReturn(request, context, firstAppliedSeconds, worstP95Seconds, worstP99Seconds),
                 context.costs().buildStep(sentMicros, fleetSamples.getConfirmedCount()));
+    }
+
+    private static Map<String, Report.Reach> buildRegions(Map<String, ReachSamples> samplesByCell, RunCells cells) {
+        Map<String, ReachSamples> samplesByRegion = new HashMap<>();
+        samplesByCell.forEach((cell, samples) -> samplesByRegion
+                .computeIfAbsent(cells.getRegion(cell), _ -> new ReachSamples())
+                .addSamples(samples));
+        return new TreeMap<>(Maps.transformValues(samplesByRegion, ReachSamples::buildReach));
     }
 
     /** The request waited for power if a node started after it was sent and before it had reached every region. */

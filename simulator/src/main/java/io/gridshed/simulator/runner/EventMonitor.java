@@ -100,7 +100,7 @@ final class EventMonitor implements AutoCloseable {
     private long countAddedDevices() {
         return eventIdSource.get().stream()
                 .flatMap(eventId -> findStatus(eventId, Duration.ZERO).stream())
-                .flatMap(status -> status.regions().stream())
+                .flatMap(status -> status.listCellStatuses().stream())
                 .flatMap(region -> region.rounds().stream())
                 .mapToLong(RoundStatus::addedCount)
                 .sum();
@@ -145,9 +145,9 @@ final class EventMonitor implements AutoCloseable {
                             ReferenceClock.getMicros() - status.ageMs() * 1000,
                             eventId,
                             measuredMw,
-                            computeMarginMw(status.regions())));
+                            computeMarginMw(status.listCellStatuses())));
         }
-        int roundCount = status.regions().stream()
+        int roundCount = status.listCellStatuses().stream()
                 .map(RegionEventStatus::rounds)
                 .mapToInt(rounds -> rounds.isEmpty() ? 0 : rounds.getLast().round())
                 .max()

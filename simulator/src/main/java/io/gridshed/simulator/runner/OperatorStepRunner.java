@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class OperatorStepRunner {
     private final RequestSender sender;
     private final ResultRecorder results;
+    private final PaymentRecorder payments;
     private final Fleet fleet;
     private final long startMicros;
     /** The first request of each step, by step index. */
     private final ConcurrentNavigableMap<Integer, RepeatableRequest> requests = new ConcurrentSkipListMap<>();
 
-    OperatorStepRunner(RequestSender sender, ResultRecorder results, Fleet fleet, long startMicros) {
+    OperatorStepRunner(
+            RequestSender sender, ResultRecorder results, PaymentRecorder payments, Fleet fleet, long startMicros) {
+        this.payments = payments;
         this.sender = sender;
         this.results = results;
         this.fleet = fleet;
@@ -64,6 +67,7 @@ final class OperatorStepRunner {
                         startMicros + Timeline.toMicros(action.delivery().retryUntilSeconds()));
             }
             case OperatorStep.ReadResultVersions(String eventId) -> results.readVersions(getEventIds(eventId));
+            case OperatorStep.RunPayments run -> payments.runPayments(run, step.atSeconds());
             default -> {}
         }
     }
@@ -174,7 +178,8 @@ final class OperatorStepRunner {
                         .limit(1)
                         .flatMap(request -> Collections.nCopies(replay.repeatCount(), request).stream())
                         .toList();
-            case OperatorStep.RequestResults _, OperatorStep.ReadResultVersions _ -> List.of();
+            case OperatorStep.RequestResults _, OperatorStep.ReadResultVersions _, OperatorStep.RunPayments _ ->
+                List.of();
         };
     }
 

@@ -12,6 +12,7 @@ import io.gridshed.simulator.scenario.OperatorStep;
 import io.gridshed.simulator.scenario.Step;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,12 @@ record RepeatableRequest(
         return step.source().path("destination_region").textValue();
     }
 
-    OperatorRecord describeAttempt(double atSeconds, long sentMicros, long receivedMicros, OperationResponse response) {
+    OperatorRecord describeAttempt(
+            double atSeconds,
+            long sentMicros,
+            long receivedMicros,
+            OperationResponse response,
+            Map<String, String> destinationCells) {
         EventSummary event = response.event();
         JsonNode target = step.source().path("target_mw");
         JsonNode scope = step.source().get("scope");
@@ -75,6 +81,9 @@ record RepeatableRequest(
                 event == null ? null : event.restoreWindowS(),
                 requestedEnd == null ? null : ReferenceClock.toMicros(requestedEnd),
                 getDestinationRegion(),
-                OperatorRecord.RequestedStep.describeSteps(requestedSteps));
+                OperatorRecord.RequestedStep.describeSteps(requestedSteps),
+                response.effectiveCells(),
+                response.refusedCells(),
+                destinationCells);
     }
 }

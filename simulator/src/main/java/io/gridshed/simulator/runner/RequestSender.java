@@ -1,10 +1,14 @@
 package io.gridshed.simulator.runner;
 
+import com.google.common.collect.Maps;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.files.csv.CsvReader;
 import io.gridshed.registry.format.EnumNames;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.history.HistoryFile;
@@ -13,8 +17,10 @@ import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.scenario.OperatorStep;
 import io.gridshed.simulator.scenario.Timeline;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,7 +123,13 @@ final class RequestSender {
                     Outcome.UNKNOWN, request.requestId(), "the response was dropped", List.of());
         }
         history.appendRecord(
-                HistoryFile.OPERATOR, request.describeAttempt(atSeconds, sentMicros, receivedMicros, response));
+                HistoryFile.OPERATOR,
+                request.describeAttempt(
+                        atSeconds,
+                        sentMicros,
+                        receivedMicros,
+                        response,
+                        findDestinationCells(client, request, response)));
         log.printProgress("%s %s: %s after %d ms%s%s"
                 .formatted(
                         request.getAction(),
@@ -128,5 +140,32 @@ final class RequestSender {
                         response.pendingRegions().isEmpty() ? "" : ", pending in " + response.pendingRegions(),
                         response.detail() == null ? "" : " (" + response.detail() + ")"));
         return response.outcome();
+    }
+
+    /** The center chooses the cells. The checkers allow for any cell of the destination if this does not name a device's. */
+    private static Map<String, String> findDestinationCells(
+            OperatorClient center, RepeatableRequest request, OperationResponse response) {
+        Map<String, String> cellsByDeviceId = new HashMap<>();
+        if (request.getDestinationRegion() == null
+                || response.outcome() != Outcome.ACKNOWLEDGED
+                || response.effectiveCells().isEmpty()) {
+            return cellsByDeviceId;
+        }
+        ApiRequest export = ApiRequest.createRequest("POST", OperatorClient.CREDENTIAL_EXPORTS_PATH)
+                .withJson(new CredentialsRequest(null, request.deviceIds()));
+        try (CsvReader reader = CsvReader.openReader(
+                center.openResponse(export), "credentials", List.of("device_id", "region", "cell"))) {
+            while (reader.nextRow()) {
+                // A later move may have taken the device on.
+                if (reader.getColumn("region").getText().equals(request.getDestinationRegion())) {
+                    cellsByDeviceId.put(
+                            reader.getColumn("device_id").getText(),
+                            reader.getColumn("cell").getOptionalText());
+                }
+            }
+        } catch (IOException | ProblemException _) {
+            return Map.of();
+        }
+        return Maps.filterValues(cellsByDeviceId, cell -> !cell.isEmpty());
     }
 }

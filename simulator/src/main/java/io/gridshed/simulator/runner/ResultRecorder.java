@@ -94,10 +94,10 @@ final class ResultRecorder {
 
     /** Reads each region's own chain up to the last requested version. It can have versions that the center has never listed. */
     void readRegionalVersions() {
-        lastRequestedByEventId.forEach((eventId, version) -> {
+        lastRequestedByEventId.values().forEach(version -> {
             for (PublishedManifest<RegionalManifest> regional : version.regions()) {
-                String region = regional.manifest().region();
-                client.listRegionalVersions(eventId, region).stream()
+                String region = regional.manifest().resolveCell();
+                client.listRegionalVersions(regional.manifest()).stream()
                         .filter(published -> published.manifest().version()
                                 <= regional.manifest().version())
                         .forEach(published -> recordManifest(published, region, null, ReferenceClock.getMicros()));
@@ -131,7 +131,7 @@ final class ResultRecorder {
                             HistoryFile.PREMISES_RESULTS,
                             new PremisesResultRecord(
                                     eventId,
-                                    manifest.region(),
+                                    manifest.resolveCell(),
                                     manifest.parameters().windowStart().getEpochSecond(),
                                     manifest.parameters().windowEnd().getEpochSecond(),
                                     manifest.totals().computeWindowShedWh()));
@@ -147,7 +147,7 @@ final class ResultRecorder {
         boolean hasBaseline = !row.flags().contains(ResultFlag.INSUFFICIENT_HISTORY);
         return new ResultRowRecord(
                 manifest.eventId(),
-                manifest.region(),
+                manifest.resolveCell(),
                 manifest.version(),
                 row.participant().deviceId(),
                 (double) row.shedWh(),
@@ -181,7 +181,10 @@ final class ResultRecorder {
             String region = regional.manifest().region();
             // A stale region did not recompute, so its version is only read.
             recordManifest(
-                    regional, region, listStaleRegions(version).contains(region) ? null : requestedMicros, readMicros);
+                    regional,
+                    regional.manifest().resolveCell(),
+                    listStaleRegions(version).contains(region) ? null : requestedMicros,
+                    readMicros);
         });
     }
 

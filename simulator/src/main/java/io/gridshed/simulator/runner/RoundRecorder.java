@@ -22,28 +22,29 @@ final class RoundRecorder {
                 throw new IOException(
                         "Cannot read the rounds of event " + eventId + " in " + status.unreachableRegions());
             }
-            for (RegionEventStatus region : status.regions()) {
+            for (RegionEventStatus region : status.listCellStatuses()) {
                 for (RoundStatus round : region.rounds()) {
-                    output.addRound(readRound(center, eventId, region.region(), round));
+                    output.addRound(readRound(center, eventId, region, round));
                 }
             }
         }
     }
 
-    private static RoundRecord readRound(OperatorClient center, String eventId, String region, RoundStatus round)
-            throws IOException {
+    private static RoundRecord readRound(
+            OperatorClient center, String eventId, RegionEventStatus cell, RoundStatus round) throws IOException {
         List<String> addedIds = new ArrayList<>();
         List<String> releasedIds = new ArrayList<>();
         if (round.addedCount() + round.releasedCount() > 0) {
             center.readRoundDevices(
                     eventId,
-                    region,
+                    cell.region(),
+                    cell.cell(),
                     round.round(),
                     (deviceId, isAdded) -> (isAdded ? addedIds : releasedIds).add(deviceId));
         }
         return new RoundRecord(
                 eventId,
-                region,
+                cell.getCellName(),
                 round.round(),
                 round.revision(),
                 round.epoch(),

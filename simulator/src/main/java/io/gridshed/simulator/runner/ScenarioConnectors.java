@@ -30,9 +30,7 @@ public record ScenarioConnectors(Scenario scenario) {
                                 .mapToInt(this::countProcesses)
                                 .sum()
                 + scenario.fleet().vendorClouds().size()
-                        * (1
-                                + ConnectorProcessConfig.PORT_COUNT
-                                        * scenario.getRegions().size());
+                        * (1 + ConnectorProcessConfig.PORT_COUNT * listCells().size());
     }
 
     /** Returns {@code config} with the connectors on the loopback address, at the ports after those of its nodes. */
@@ -42,9 +40,8 @@ public record ScenarioConnectors(Scenario scenario) {
             if (countProcesses(transport) > 0) {
                 String name = transport.getExternalName();
                 layout.putConnector(new ConnectorConfig(name, name, Mappers.JSON.createObjectNode(), List.of()));
-                scenario.getRegions()
-                        .forEach(region ->
-                                layout.addProcesses(name, region, countProcesses(transport, region), _ -> false));
+                listCells()
+                        .forEach(cell -> layout.addProcesses(name, cell, countProcesses(transport, cell), _ -> false));
             }
         }
         for (VendorCloudSettings cloud : scenario.fleet().vendorClouds()) {
@@ -53,7 +50,7 @@ public record ScenarioConnectors(Scenario scenario) {
                     ConnectorConfig.VENDOR_CLOUD_KIND,
                     cloud.toConnectorSettings(layout.allocatePorts(1)),
                     List.of()));
-            scenario.getRegions().forEach(region -> layout.addProcesses(cloud.name(), region, 1, _ -> false));
+            listCells().forEach(cell -> layout.addProcesses(cloud.name(), cell, 1, _ -> false));
         }
         checkSelectors(Lists.transform(layout.getConfig().connectors(), ConnectorConfig::name));
         return layout.getConfig();
@@ -79,19 +76,30 @@ public record ScenarioConnectors(Scenario scenario) {
     }
 
     private int countProcesses(Transport transport) {
-        return scenario.getRegions().stream()
-                .mapToInt(region -> countProcesses(transport, region))
+        return listCells().stream()
+                .mapToInt(cell -> countProcesses(transport, cell))
                 .sum();
     }
 
     /** A scenario with faults of connectors gets a spare process. */
-    private int countProcesses(Transport transport, String region) {
+    private int countProcesses(Transport transport, String cell) {
+        String region = scenario.getCellMap().getRegion(cell);
         int requiredCount = new ConnectionCounts(scenario.getFleetDefinition())
                 .countConnectorProcesses(transport, region, ConnectionBudget.readOpenFileLimit());
+        // The center places whole substations, so a cell can get more than its part.
+        requiredCount = Math.min(
+                requiredCount,
+                Math.ceilDiv(
+                        2 * requiredCount,
+                        scenario.getCellMap().listCells(region).size()));
         return requiredCount > 0
                         && scenario.timeline().stream()
                                 .anyMatch(step -> step.source().findValue("connector") != null)
                 ? requiredCount + 1
                 : requiredCount;
+    }
+
+    private List<String> listCells() {
+        return scenario.getCellMap().listCells();
     }
 }

@@ -7,8 +7,11 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.dispatch.DispatchSettings;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.files.format.Mappers;
+import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.simulator.scenario.Scenario;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.Map;
 
 /** The cluster settings that a scenario implies. */
@@ -16,6 +19,25 @@ public final class ScenarioSettings {
     private static final String RESTORE_WINDOW_KEY = "max_default_restore_window";
 
     private ScenarioSettings() {}
+
+    /**
+     * Returns the scenario's cluster on the loopback address, with its cells, zones, settings and connectors.
+     *
+     * @param basePort the first of its consecutive ports; 0 selects a free range
+     */
+    public static ClusterConfig createLocalConfig(Scenario scenario, int basePort) throws IOException {
+        var layout = new ClusterLayout(
+                scenario.getRegions(),
+                ZoneOffset.UTC,
+                scenario.cluster().centerNodes(),
+                scenario.cluster().nodesPerRegion(),
+                scenario.cluster().nonVotersPerRegion(),
+                scenario.telemetry().intervalSeconds(),
+                scenario.cluster().cellCounts());
+        var connectors = new ScenarioConnectors(scenario);
+        return connectors.addConnectors(
+                applySettings(scenario, layout.createLocalConfig(basePort, connectors.countPorts())));
+    }
 
     /** Returns {@code config} with the scenario's reading interval, zones and settings, and appliance times divided by its time factor. */
     public static ClusterConfig applySettings(Scenario scenario, ClusterConfig config) {

@@ -43,6 +43,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     private final OperatorClient center;
     private final RequestSender sender;
     private final ResultRecorder results;
+    private final PaymentRecorder payments;
     private final OperatorStepRunner operatorSteps;
     private final StatusClient statusClient;
     private final EventMonitor monitor;
@@ -65,12 +66,17 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         this.history = history;
         this.log = log;
         this.serverSteps = serverSteps;
-        clientsBySite = directory.readConfig().getSiteNames().stream()
-                .collect(Collectors.toMap(site -> site, site -> OperatorClient.connectToSite(directory, site)));
+        ClusterConfig config = directory.readConfig();
+        clientsBySite = Stream.concat(Stream.of(ClusterConfig.CENTER), config.getCellMap().listRegions().stream())
+                .collect(Collectors.toMap(
+                        site -> site,
+                        site -> OperatorClient.connectToSite(
+                                directory, config.listNodes(site), OperatorClient.DEFAULT_RETRY_TIMEOUT)));
         center = Objects.requireNonNull(clientsBySite.get(ClusterConfig.CENTER));
         sender = new RequestSender(clientsBySite, history, fleet, log);
         results = new ResultRecorder(center, history, log);
-        operatorSteps = new OperatorStepRunner(sender, results, fleet, log.getStartMicros());
+        payments = new PaymentRecorder(center, history, log);
+        operatorSteps = new OperatorStepRunner(sender, results, payments, fleet, log.getStartMicros());
         statusClient = new StatusClient(center, scenario.deviceCount(), history);
         monitor = new EventMonitor(statusClient, sender::getAcceptedEventIds, fleet, shard, history, log);
     }
@@ -109,7 +115,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
 
     private static List<RunRecord.Node> listServers(ClusterConfig config) {
         return Stream.concat(
-                        config.nodes().stream().map(RunRecord.Node::fromConfig),
+                        RunRecord.Node.listNodes(config).stream(),
                         ConnectorConfig.listProcessIds(config.connectors()).stream()
                                 .map(id -> new RunRecord.Node(
                                         id,
@@ -125,6 +131,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         RoundRecorder.recordRounds(center, eventIds, serverRows);
         results.readVersions(eventIds);
         results.readRegionalVersions();
+        payments.checkRuns();
         results.recordRows(serverRows);
         if (premises.findSettings() != null) {
             results.recordPremisesResults();

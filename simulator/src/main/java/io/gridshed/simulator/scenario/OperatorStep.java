@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.history.OperatorRecord;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = OperatorStep.MoveDevices.class, name = OperatorRecord.MOVE_DEVICES),
     @JsonSubTypes.Type(value = OperatorStep.ReplayRequest.class, name = "replay_request"),
     @JsonSubTypes.Type(value = OperatorStep.RequestResults.class, name = OperatorRecord.REQUEST_RESULTS),
-    @JsonSubTypes.Type(value = OperatorStep.ReadResultVersions.class, name = "read_result_versions")
+    @JsonSubTypes.Type(value = OperatorStep.ReadResultVersions.class, name = "read_result_versions"),
+    @JsonSubTypes.Type(value = OperatorStep.RunPayments.class, name = "run_payments")
 })
 public sealed interface OperatorStep {
     /** The value of {@code scope} and {@code event_id} that selects everything. */
@@ -149,6 +151,14 @@ public sealed interface OperatorStep {
     record ReadResultVersions(String eventId) implements OperatorStep {
         public ReadResultVersions {
             eventId = requireNonNullElse(eventId, ALL);
+        }
+    }
+
+    /** Sets the rates of all devices for the whole run, and then starts and approves a payment run. */
+    record RunPayments(BigDecimal usdPerKwh, BigDecimal usdPerEvent) implements OperatorStep {
+        public RunPayments {
+            usdPerKwh = requireNonNullElse(usdPerKwh, BigDecimal.ONE);
+            usdPerEvent = requireNonNullElse(usdPerEvent, BigDecimal.ONE);
         }
     }
 }

@@ -41,9 +41,9 @@ final class RandomFaultSchedule {
     static List<ObjectNode> drawSteps(Scenario scenario, RandomFaults faults) {
         var schedule = new RandomFaultSchedule(scenario, faults);
         schedule.addSiteFaults(ClusterConfig.CENTER, scenario.cluster().centerNodes());
-        scenario.getRegions()
-                .forEach(region ->
-                        schedule.addSiteFaults(region, scenario.cluster().nodesPerRegion()));
+        scenario.getCellMap()
+                .listCells()
+                .forEach(cell -> schedule.addSiteFaults(cell, scenario.cluster().nodesPerRegion()));
         schedule.addSequence(schedule::addFleetFault);
         schedule.steps.sort(Comparator.comparingDouble(step -> step.path("at_s").asDouble()));
         return schedule.steps;
@@ -72,12 +72,18 @@ final class RandomFaultSchedule {
         });
     }
 
+    private String getSelectorKey(String site) {
+        return scenario.getCellMap().findVisibleName(site) == null ? "site" : "cell";
+    }
+
     private void addZoneFault(String site, double startSeconds, double endSeconds) {
         List<String> otherZones = new ArrayList<>(scenario.cluster().listZones());
-        Map<String, String> zone = Map.of("site", site, "zone", otherZones.remove(random.nextInt(otherZones.size())));
+        Map<String, String> zone =
+                Map.of(getSelectorKey(site), site, "zone", otherZones.remove(random.nextInt(otherZones.size())));
         String name = "fault-" + steps.size();
         double durationSeconds = roundToMillis(endSeconds - startSeconds);
-        Stream<Map<String, String>> peers = otherZones.stream().map(other -> Map.of("site", site, "zone", other));
+        Stream<Map<String, String>> peers =
+                otherZones.stream().map(other -> Map.of(getSelectorKey(site), site, "zone", other));
         switch (random.nextInt(5)) {
             case 0 -> addOutage(name, startSeconds, endSeconds, zone, "intact");
             case 1 -> addPause(name, startSeconds, endSeconds, zone);
@@ -88,8 +94,9 @@ final class RandomFaultSchedule {
     }
 
     private void addSiteFault(String site, String diskFaultNodeId, double startSeconds, double endSeconds) {
-        Map<String, String> wholeSite = Map.of("site", site);
-        Map<String, String> oneNode = Map.of("site", site, "role", chooseOption("leader", "leader", "follower"));
+        Map<String, String> wholeSite = Map.of(getSelectorKey(site), site);
+        Map<String, String> oneNode =
+                Map.of(getSelectorKey(site), site, "role", chooseOption("leader", "leader", "follower"));
         Map<String, String> otherSite = Map.of(
                 "site", site.equals(ClusterConfig.CENTER) ? chooseOption(scenario.getRegions()) : ClusterConfig.CENTER);
         String name = "fault-" + steps.size();

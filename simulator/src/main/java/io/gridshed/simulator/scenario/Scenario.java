@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.simulator.appliance.BehaviorSettings;
@@ -43,6 +44,7 @@ public record Scenario(
      * The scenario key {@code cluster}.
      *
      * @param zoneCount 0 for nodes without zones
+     * @param cellCounts by region; one that is absent has one cell. The counts of nodes are those of each cell.
      * @param settings the {@code settings} of the cluster's configuration file
      */
     public record ClusterShape(
@@ -50,10 +52,11 @@ public record Scenario(
             int centerNodes,
             int nonVotersPerRegion,
             int zoneCount,
+            Map<String, Integer> cellCounts,
             Map<String, JsonNode> settings) {
         private static final int DEFAULT_VOTER_COUNT = 3;
         private static final int MAX_NODE_COUNT = NodeList.MAX_NODE_COUNT - 1;
-        static final ClusterShape DEFAULT = new ClusterShape(0, 0, 0, 0, Map.of());
+        static final ClusterShape DEFAULT = new ClusterShape(0, 0, 0, 0, Map.of(), Map.of());
 
         public ClusterShape {
             nodesPerRegion = nodesPerRegion == 0 ? DEFAULT_VOTER_COUNT : nodesPerRegion;
@@ -62,6 +65,8 @@ public record Scenario(
             checkNodeCount("center_nodes", centerNodes);
             checkNodeCount("non_voters_per_region", nonVotersPerRegion);
             checkNodeCount("zone_count", zoneCount);
+            cellCounts = requireNonNullElse(cellCounts, Map.of());
+            cellCounts.forEach((region, count) -> checkPresent("cell_counts." + region, count));
             settings = requireNonNullElse(settings, Map.of());
         }
 
@@ -106,8 +111,7 @@ public record Scenario(
         promises = List.copyOf(requireNonNullElse(promises, List.of()));
         timeline = List.copyOf(requireNonNullElse(timeline, List.of()));
         var _ = new FleetDefinition(seed, deviceCount, feederCount, fleet, telemetry, network, clocks, behavior);
-        TimelineValidator.checkSteps(
-                timeline, durationSeconds, fleet.regionFractions().keySet(), cluster.listZones());
+        TimelineValidator.checkSteps(timeline, durationSeconds, createCellMap(fleet, cluster), cluster.listZones());
     }
 
     public FleetDefinition getFleetDefinition() {
@@ -115,10 +119,20 @@ public record Scenario(
     }
 
     public int countServers() {
-        return cluster.centerNodes() + getRegions().size() * (cluster.nodesPerRegion() + cluster.nonVotersPerRegion());
+        return cluster.centerNodes()
+                + getCellMap().listCells().size() * (cluster.nodesPerRegion() + cluster.nonVotersPerRegion());
     }
 
     public List<String> getRegions() {
         return List.copyOf(fleet.regionFractions().keySet());
+    }
+
+    public CellMap getCellMap() {
+        return createCellMap(fleet, cluster);
+    }
+
+    private static CellMap createCellMap(FleetSettings fleet, ClusterShape cluster) {
+        return new CellMap(
+                CellMap.createCells(List.copyOf(fleet.regionFractions().keySet()), cluster.cellCounts()));
     }
 }

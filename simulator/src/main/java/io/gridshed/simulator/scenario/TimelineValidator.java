@@ -3,6 +3,7 @@ package io.gridshed.simulator.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.fault.ServerSelector;
 import java.util.ArrayList;
@@ -14,19 +15,21 @@ import java.util.Set;
 final class TimelineValidator {
     private static final List<String> SITE_KEYS = List.of("region", "site", "destination_region", "via_region");
 
-    private final Set<String> regions;
+    private final List<String> regions;
+    private final List<String> cells;
     private final List<String> zones;
     private final Set<String> stepIds = new HashSet<>();
     private final Set<String> savedNames = new HashSet<>();
     private final List<Double> requestTimes = new ArrayList<>();
 
-    private TimelineValidator(Set<String> regions, List<String> zones) {
-        this.regions = regions;
+    private TimelineValidator(CellMap cellMap, List<String> zones) {
+        regions = cellMap.listRegions();
+        cells = cellMap.listCells();
         this.zones = zones;
     }
 
-    static void checkSteps(List<Step> steps, double durationSeconds, Set<String> regions, List<String> zones) {
-        var validator = new TimelineValidator(regions, zones);
+    static void checkSteps(List<Step> steps, double durationSeconds, CellMap cellMap, List<String> zones) {
+        var validator = new TimelineValidator(cellMap, zones);
         for (int index = 0; index < steps.size(); index++) {
             Step step = steps.get(index);
             try {
@@ -54,6 +57,9 @@ final class TimelineValidator {
                         regions);
             }
         }
+        for (JsonNode value : step.source().findValues("cell")) {
+            checkArgument(cells.contains(value.asText()), "cell=%s is not one of %s", value.asText(), cells);
+        }
         for (JsonNode value : step.source().findValues("zone")) {
             checkArgument(!zones.isEmpty(), "zone=%s needs cluster.zone_count", value.asText());
             checkArgument(
@@ -79,7 +85,7 @@ final class TimelineValidator {
                                     && replay.originalAtSeconds() < step.atSeconds(),
                             "no earlier request has at_s=%s",
                             replay.originalAtSeconds());
-                case OperatorStep.RequestResults _, OperatorStep.ReadResultVersions _ -> {}
+                case OperatorStep.RequestResults _, OperatorStep.ReadResultVersions _, OperatorStep.RunPayments _ -> {}
                 default -> requestTimes.add(step.atSeconds());
             }
         }

@@ -238,7 +238,10 @@ final class HistoryBuilder {
                         hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
                         toMicros(requestedEndSeconds),
                         null,
-                        requestedSteps));
+                        requestedSteps,
+                        List.of(),
+                        List.of(),
+                        Map.of()));
     }
 
     HistoryBuilder exemptDevice(double seconds, String deviceId, Outcome outcome) {
@@ -273,7 +276,10 @@ final class HistoryBuilder {
                         null,
                         null,
                         destination,
-                        null));
+                        null,
+                        List.of(),
+                        List.of(),
+                        Map.of()));
     }
 
     HistoryBuilder addRound(double seconds, String region, long revision, String... addedIds) {

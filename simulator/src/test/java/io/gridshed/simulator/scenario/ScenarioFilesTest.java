@@ -100,8 +100,8 @@ class ScenarioFilesTest {
 
         assertThat(scenario.timeline().getLast().action())
                 .isEqualTo(new Step.OnServers(new ServerStep.PartitionLink(
-                        new ServerSelector(null, "east", null, ServerSelector.Role.LEADER, null, null, null),
-                        new ServerSelector(null, "center", null, ServerSelector.Role.ALL, null, null, null),
+                        new ServerSelector(null, "east", null, null, ServerSelector.Role.LEADER, null, null, null),
+                        new ServerSelector(null, "center", null, null, ServerSelector.Role.ALL, null, null, null),
                         ServerStep.Direction.BOTH,
                         0)));
     }

@@ -126,7 +126,7 @@ public final class ResultModel {
                 new LinkedHashSet<>(),
                 new LinkedHashSet<>(),
                 new HashSet<>(),
-                new ResultGaps(events, manifest.region(), manifest.eventId()));
+                new ResultGaps(events, manifest.resolveCell(), manifest.eventId()));
         contents.put(version, content);
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
         long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
@@ -200,7 +200,7 @@ public final class ResultModel {
         report.checkCase(
                 Promise.P7,
                 overruns.mayOverrun(
-                        manifest.region(),
+                        manifest.resolveCell(),
                         deviceId,
                         manifest.eventId(),
                         manifest.cut().controlIndex(),
@@ -285,7 +285,7 @@ public final class ResultModel {
                 isAssigned = command.startsWith("curtail")
                         && timeMillis <= interval.lowerEndpoint()
                         && !events.hasDeliveredGapStart(
-                                manifest.region(),
+                                manifest.resolveCell(),
                                 manifest.eventId(),
                                 Range.openClosed(timeMillis, interval.lowerEndpoint()));
             }
@@ -298,6 +298,6 @@ public final class ResultModel {
     }
 
     private static Version identifyVersion(RegionalManifest manifest) {
-        return new Version(new Chain(manifest.eventId(), manifest.region()), manifest.version());
+        return new Version(new Chain(manifest.eventId(), manifest.resolveCell()), manifest.version());
     }
 }

@@ -2,6 +2,7 @@ package io.gridshed.simulator.fleet.population;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.SignedBytes;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.format.InvalidInputException;
@@ -10,6 +11,7 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -27,13 +29,18 @@ public final class FleetCredentials {
 
     // By a device's rank among the required ones.
     private final byte[] keys;
+    private final byte[] cellIndexes;
     private final @Nullable NodeList[] bootstrapNodes;
 
     private final Map<String, NodeList> nodeLists = new HashMap<>();
 
+    /** The distinct values of the column {@code cell}. */
+    private final List<String> cells = new ArrayList<>();
+
     private FleetCredentials(int deviceCount, IntPredicate isRequired) {
         requiredDevices = new RankedBitSet(deviceCount, isRequired);
         bootstrapNodes = new NodeList[requiredDevices.countBelow(deviceCount)];
+        cellIndexes = new byte[bootstrapNodes.length];
         keys = new byte[Math.multiplyExact(bootstrapNodes.length, DeviceCredentials.KEY_LENGTH)];
     }
 
@@ -45,6 +52,7 @@ public final class FleetCredentials {
             Column deviceId = reader.getColumn("device_id");
             Column key = reader.getColumn("key");
             Column nodes = reader.getColumn("bootstrap_nodes");
+            Column cell = reader.getColumn("cell");
             while (reader.nextRow()) {
                 int device = population.findDevice(deviceId.getText());
                 if (device < 0 || !credentials.requiredDevices.containsNumber(device)) {
@@ -54,6 +62,7 @@ public final class FleetCredentials {
                 if (credentials.bootstrapNodes[rank] != null) {
                     throw deviceId.createError("is repeated");
                 }
+                credentials.setCell(device, cell.getOptionalText());
                 try {
                     var row = new DeviceCredentials(
                             deviceId.getText(),
@@ -99,5 +108,18 @@ public final class FleetCredentials {
                 Arrays.copyOfRange(
                         keys, rank * DeviceCredentials.KEY_LENGTH, (rank + 1) * DeviceCredentials.KEY_LENGTH),
                 Objects.requireNonNull(bootstrapNodes[rank]));
+    }
+
+    /** Returns the site that first owns the device. */
+    public String resolveCell(int device, Population population) {
+        String cell = cells.get(cellIndexes[requiredDevices.countBelow(device)]);
+        return cell.isEmpty() ? population.getRegion(device) : cell;
+    }
+
+    private void setCell(int device, String cell) {
+        if (!cells.contains(cell)) {
+            cells.add(cell);
+        }
+        cellIndexes[requiredDevices.countBelow(device)] = SignedBytes.checkedCast(cells.indexOf(cell));
     }
 }

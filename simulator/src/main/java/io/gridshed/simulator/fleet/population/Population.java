@@ -204,7 +204,8 @@ public final class Population {
                 originMillis);
     }
 
-    public DeviceRow toHistoryRow(int device) {
+    /** @param cell see {@link DeviceRow#cell} */
+    public DeviceRow toHistoryRow(int device, String cell) {
         return new DeviceRow(
                 formatDeviceId(device),
                 getRegion(device),
@@ -215,7 +216,8 @@ public final class Population {
                 getLinkClass(device).name(),
                 getFeeder(device).substation(),
                 getTransport(device).getExternalName(),
-                getTransport(device) == Transport.VENDOR_CLOUD ? getConnectorName(device) : "");
+                getTransport(device) == Transport.VENDOR_CLOUD ? getConnectorName(device) : "",
+                cell);
     }
 
     /** Calls {@code filter} on several threads. */

@@ -296,7 +296,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                     slot,
                     device,
                     population.hasReleasedFirmware(device),
-                    population.getRegion(device),
+                    blueprint.credentials().resolveCell(device, population),
                     blueprint
                             .appliances()
                             .createAppliance(device, population.getType(device), population.getRegion(device)),

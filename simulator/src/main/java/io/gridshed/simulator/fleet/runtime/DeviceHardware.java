@@ -39,7 +39,7 @@ abstract class DeviceHardware implements AgentTable.Device {
         this.deviceNumber = deviceNumber;
         this.region = region;
         meter = new MeteredAppliance(appliance);
-        PartitionWriter rows = context.log().addDevice(deviceNumber);
+        PartitionWriter rows = context.log().addDevice(deviceNumber, region);
         readings = new DeviceReadings(context.readings(), rows, deviceNumber, appliance);
         recorder = new DeviceRecorder(context.log(), context.loop(), rows, deviceNumber);
     }

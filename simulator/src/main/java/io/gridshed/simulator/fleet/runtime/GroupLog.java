@@ -33,9 +33,9 @@ final class GroupLog implements Closeable {
     }
 
     /** Lists {@code device} in the history, and returns the writer of its rows. */
-    PartitionWriter addDevice(int device) {
+    PartitionWriter addDevice(int device, String cell) {
         PartitionWriter rows = file.getPartition(partitions.getPartition(device));
-        rows.addDevice(population.toHistoryRow(device));
+        rows.addDevice(population.toHistoryRow(device, cell));
         return rows;
     }
 

@@ -74,7 +74,7 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
         credentials = blueprint.credentials().getCredentials(deviceNumber);
         sockets = requireNonNull(blueprint.mqttConnector());
         String connectorName = population.getConnectorName(deviceNumber);
-        String region = population.getRegion(deviceNumber);
+        String region = blueprint.credentials().resolveCell(deviceNumber, population);
         processes = blueprint.options().connectors().stream()
                 .filter(connector -> connector.name().equals(connectorName))
                 .flatMap(connector -> connector.listProcesses(region).stream())

@@ -52,6 +52,7 @@ class ResultModelTest {
                 4,
                 "E1",
                 "south",
+                /* cell= */ null,
                 1,
                 "",
                 ResultStage.PROVISIONAL,

@@ -90,6 +90,8 @@ class PopulationTest {
     }
 
     private static List<DeviceRow> listFirstRows(Population population) {
-        return IntStream.range(0, 200).mapToObj(population::toHistoryRow).toList();
+        return IntStream.range(0, 200)
+                .mapToObj(device -> population.toHistoryRow(device, ""))
+                .toList();
     }
 }
