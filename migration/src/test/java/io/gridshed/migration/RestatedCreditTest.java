@@ -10,6 +10,7 @@ import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.settlement.readings.ReadingBlock;
 import io.gridshed.settlement.readings.ReadingQuery;
 import io.gridshed.settlement.results.EventParticipants;
+import io.gridshed.settlement.results.ParallelMapper;
 import io.gridshed.settlement.verification.BaselineMethod;
 import io.gridshed.settlement.verification.Participant;
 import io.gridshed.settlement.verification.ReadingLoader;
@@ -122,7 +123,14 @@ class RestatedCreditTest {
                 .filter(other -> !other.getEventId().equals(eventId))
                 .toList();
         Participant device = new EventParticipants(
-                        event, others, state.getRegistry(), parameters, List.of(), List.of(), statuses)
+                        event,
+                        others,
+                        state.getRegistry(),
+                        parameters,
+                        List.of(),
+                        List.of(),
+                        statuses,
+                        ParallelMapper.SEQUENTIAL)
                 .listParticipants(0, List.of())
                 .getFirst();
         return IntStream.range(0, parameters.countWindowIntervals())

@@ -25,6 +25,7 @@ import io.gridshed.settlement.results.EventParticipants;
 import io.gridshed.settlement.results.HomeParticipants;
 import io.gridshed.settlement.results.InMemoryResult;
 import io.gridshed.settlement.results.Manifest;
+import io.gridshed.settlement.results.ParallelMapper;
 import io.gridshed.settlement.results.ParticipantPages;
 import io.gridshed.settlement.results.RowCodec;
 import io.gridshed.settlement.verification.BaselineMethod;
@@ -289,7 +290,14 @@ class UnconfirmedCommandCreditTest {
         VerificationParameters parameters = region.createParameters("A", BaselineMethod.CONTROL_GROUP, 60);
         ParticipantPages pages = source == MeterSource.DEVICES
                 ? new EventParticipants(
-                        event, List.of(), region.state.getRegistry(), parameters, List.of(), gaps, this::loadStatuses)
+                        event,
+                        List.of(),
+                        region.state.getRegistry(),
+                        parameters,
+                        List.of(),
+                        gaps,
+                        this::loadStatuses,
+                        ParallelMapper.SEQUENTIAL)
                 : new HomeParticipants(
                         event, List.of(), region.state.getRegistry(), parameters, List.of(), _ -> List.of());
         var readings = new InMemoryReadings(

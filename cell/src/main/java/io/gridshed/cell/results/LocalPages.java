@@ -1,17 +1,13 @@
 package io.gridshed.cell.results;
 
-import com.google.common.hash.HashCode;
-import com.google.common.primitives.Bytes;
 import io.gridshed.cell.results.ComputedVersion.Page;
 import io.gridshed.server.results.ResultEncoding;
-import io.gridshed.settlement.results.MerkleTree;
 import io.gridshed.settlement.results.ParticipantPages;
 import io.gridshed.settlement.results.ResultSummary;
-import io.gridshed.settlement.results.RowCodec;
+import io.gridshed.settlement.results.RowEncoder;
 import io.gridshed.settlement.verification.ControlSums;
 import io.gridshed.settlement.verification.Participant;
 import io.gridshed.settlement.verification.Verifier;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,17 +57,9 @@ final class LocalPages implements PageSource {
         PageLoader loader = Objects.requireNonNullElseGet(
                 loadersByPage.remove(pageIndex), () -> new PageLoader(readings, devices, cacheBudget));
         Verifier.VerifiedPage page = verifier.computeRows(devices, loader, controlSums);
-        var encodedRows = new byte[page.rows().size()][];
-        List<HashCode> leaves = new ArrayList<>(encodedRows.length);
-        for (int row = 0; row < encodedRows.length; row++) {
-            encodedRows[row] =
-                    RowCodec.encodeFields(RowCodec.formatFields(page.rows().get(row)));
-            leaves.add(MerkleTree.hashLeaf(encodedRows[row]));
-        }
+        RowEncoder.EncodedPage encoded = RowEncoder.encodePage(page.rows());
         return new Page(
-                MerkleTree.computeRoot(leaves),
-                ResultEncoding.compressBytes(Bytes.concat(encodedRows)),
-                ResultSummary.summarizePage(page));
+                encoded.root(), ResultEncoding.compressBytes(encoded.content()), ResultSummary.summarizePage(page));
     }
 
     private List<Participant> listParticipants(int pageIndex) {

@@ -134,7 +134,8 @@ final class VersionCalculator {
                         parameters,
                         credited,
                         cut.lost.gaps(),
-                        readings::loadStatuses);
+                        readings::loadStatuses,
+                        runtime.getBackgroundWorkers());
         return new PageSharing.Inputs(
                 cut,
                 participants,

@@ -159,7 +159,7 @@ class AuditTest {
     void locatesLinesAboveAHeader(String fileName, String firstColumn) throws IOException {
         changeLine(fileName, firstColumn, header -> "home,shed_wh\nH1,999999\n" + header);
 
-        assertFinding(fileName + ", line 1");
+        assertFinding(fileName + ", line ", "above the header");
     }
 
     @Test

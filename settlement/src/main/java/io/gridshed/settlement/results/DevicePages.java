@@ -6,6 +6,8 @@ import com.google.common.collect.ImmutableListMultimap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -22,16 +24,20 @@ final class DevicePages {
         return deviceIndex / PAGE_SIZE * PAGE_SIZE;
     }
 
+    /** Streams the first index of every page in which {@code devices} has one. */
+    static Stream<Integer> streamFirstIndexes(RoaringBitmap devices) {
+        return LongStream.iterate(
+                        devices.nextValue(0),
+                        deviceIndex -> deviceIndex >= 0,
+                        deviceIndex -> devices.nextValue(getFirstIndex((int) deviceIndex) + PAGE_SIZE))
+                .mapToObj(deviceIndex -> getFirstIndex((int) deviceIndex));
+    }
+
     /** Lists each item, in order, under the first index of every page in which it has a device. */
     static <T> ImmutableListMultimap<Integer, T> indexByPage(List<T> items, Function<T, RoaringBitmap> getDevices) {
         ImmutableListMultimap.Builder<Integer, T> index = ImmutableListMultimap.builder();
         for (T item : items) {
-            PeekableIntIterator iterator = getDevices.apply(item).getIntIterator();
-            while (iterator.hasNext()) {
-                int firstIndex = getFirstIndex(iterator.peekNext());
-                index.put(firstIndex, item);
-                iterator.advanceIfNeeded(firstIndex + PAGE_SIZE);
-            }
+            streamFirstIndexes(getDevices.apply(item)).forEachOrdered(firstIndex -> index.put(firstIndex, item));
         }
         return index.build();
     }

@@ -1,20 +1,10 @@
 package io.gridshed.settlement.results;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.gridshed.settlement.results.EventExtent.Phase;
 import io.gridshed.settlement.verification.IntervalShare;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,19 +31,28 @@ final class DeviceTimeline {
         boolean overlapsRange(long fromMillis, long toMillis) {
             return startMillis < toMillis && endMillis > fromMillis;
         }
+
+        /** Returns whether an interval is in this period's overrun, or in a pause that it missed. */
+        boolean isOverrun(long fromMillis, long toMillis) {
+            return extent.hasEndedBy(fromMillis)
+                    ? overrunEndMillis >= toMillis
+                    : missedPause != null && missedPause.contains(fromMillis);
+        }
     }
 
     /**
-     * The division of one interval. An event's share is its weight divided by the sum of the weights.
+     * The division of one interval. An event's share is its weight divided by the sum of all events' weights.
      *
      * @param precedence see {@link IntervalShare}. Every interval with a period precedes those without.
      */
-    record Weights(Map<EventExtent, Long> millisByEvent, int precedence) {}
+    record Weights(long ownMillis, long totalMillis, int precedence) {}
+
+    private record Selection(long logIndex, EventExtent extent) {}
 
     private static final int CURTAILED_PRECEDENCE = Phase.WINDOW.precedence + 1;
 
-    private final List<Period> periods = new ArrayList<>();
-    private final SortedMap<Long, EventExtent> selectionsByLogIndex = new TreeMap<>();
+    private final List<Period> periods = new ArrayList<>(2);
+    private final List<Selection> selections = new ArrayList<>(2);
 
     /** Returns whether weights with {@code precedence} give their interval to the windows of events. */
     static boolean isSettled(int precedence) {
@@ -61,13 +60,23 @@ final class DeviceTimeline {
     }
 
     void addSelection(long logIndex, EventExtent extent) {
-        selectionsByLogIndex.put(logIndex, extent);
+        int index = selections.size();
+        while (index > 0 && selections.get(index - 1).logIndex >= logIndex) {
+            index--;
+        }
+        if (index < selections.size() && selections.get(index).logIndex == logIndex) {
+            selections.remove(index);
+        }
+        selections.add(index, new Selection(logIndex, extent));
     }
 
     void addPeriod(Period period) {
         if (period.startMillis < period.endMillis) {
-            periods.add(period);
-            periods.sort(Comparator.comparingLong(Period::commandIndex));
+            int index = periods.size();
+            while (index > 0 && periods.get(index - 1).commandIndex > period.commandIndex) {
+                index--;
+            }
+            periods.add(index, period);
         }
     }
 
@@ -87,83 +96,117 @@ final class DeviceTimeline {
         return startMillis < period.endMillis ? startMillis : Long.MAX_VALUE;
     }
 
-    /** Returns the event of each selection of the device, oldest first. */
-    Collection<EventExtent> getSelections() {
-        return selectionsByLogIndex.values();
+    int countSelections() {
+        return selections.size();
+    }
+
+    /** Returns the event of a selection of the device. The oldest has {@code index} 0. */
+    EventExtent getSelection(int index) {
+        return selections.get(index).extent;
+    }
+
+    boolean hasSelectionByOther(EventExtent own) {
+        for (Selection selection : selections) {
+            if (!selection.extent.equals(own)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
-     * Returns each event's weight in one interval, in milliseconds. The map is
-     * empty if the interval has no period, and no event that has selected the device measures it.
+     * Returns the weight of {@code own} and of all events in one interval, or null
+     * if the interval has no period, and no event that has selected the device measures it.
      *
      * <p>Of the events with a period in the interval, only those in the highest {@link Phase} count, so no unsettled ramp takes
      * a payment from a window. Where periods overlap, the older applies: the device is not known to have the newer command.
      * Outside their windows, an overrun or a missed pause is settled: by an event that has curtailed the device and still lasts, or else by its own.
      */
-    Weights computeWeights(long fromMillis, long toMillis) {
-        List<Period> overlapping = periods.stream()
-                .filter(period -> period.overlapsRange(fromMillis, toMillis))
-                .toList();
-        if (overlapping.isEmpty()) {
-            return computeIdleWeights(fromMillis, toMillis);
-        }
-        Phase highestPhase = overlapping.stream()
-                .map(period -> period.extent.findPhase(fromMillis))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-        List<Period> overruns = overlapping.stream()
-                .filter(period -> period.extent.hasEndedBy(fromMillis)
-                        ? period.overrunEndMillis >= toMillis
-                        : period.missedPause != null && period.missedPause.contains(fromMillis))
-                .toList();
-        if (highestPhase == Phase.WINDOW || overruns.isEmpty()) {
-            return new Weights(
-                    divideTime(
-                            overlapping.stream()
-                                    .filter(period -> period.extent.findPhase(fromMillis) == highestPhase)
-                                    .toList(),
-                            fromMillis,
-                            toMillis),
-                    CURTAILED_PRECEDENCE + highestPhase.precedence);
-        }
-        return new Weights(
-                streamCurtailingEvents(toMillis)
-                        .filter(extent -> extent.findPhase(fromMillis) == Phase.WINDOW)
-                        .findFirst()
-                        .map(extent -> Map.of(extent, toMillis - fromMillis))
-                        .orElseGet(() -> divideTime(overruns, fromMillis, toMillis)),
-                IntervalShare.CURTAILED_WINDOW_PRECEDENCE);
-    }
-
-    private static Map<EventExtent, Long> divideTime(List<Period> overlapping, long fromMillis, long toMillis) {
-        Map<EventExtent, Long> weights = new LinkedHashMap<>();
-        Map<Integer, RangeSet<Long>> remainingByDevice = new HashMap<>();
-        for (Period period : overlapping) {
-            RangeSet<Long> remaining = remainingByDevice.computeIfAbsent(
-                    period.deviceIndex, _ -> TreeRangeSet.create(List.of(Range.closedOpen(fromMillis, toMillis))));
-            Range<Long> range = Range.closedOpen(period.startMillis, period.endMillis);
-            for (Range<Long> part : remaining.subRangeSet(range).asRanges()) {
-                weights.merge(period.extent, period.weight * (part.upperEndpoint() - part.lowerEndpoint()), Long::sum);
+    @Nullable
+    Weights computeWeights(EventExtent own, long fromMillis, long toMillis) {
+        Phase highestPhase = null;
+        boolean hasOverrun = false;
+        for (Period period : periods) {
+            if (period.overlapsRange(fromMillis, toMillis)) {
+                Phase phase = period.extent.findPhase(fromMillis);
+                highestPhase = highestPhase == null || phase.compareTo(highestPhase) > 0 ? phase : highestPhase;
+                hasOverrun |= period.isOverrun(fromMillis, toMillis);
             }
-            remaining.remove(range);
         }
-        return weights;
+        if (highestPhase == null) {
+            return computeIdleWeights(own, fromMillis, toMillis);
+        }
+        if (highestPhase == Phase.WINDOW || !hasOverrun) {
+            return divideTime(own, fromMillis, toMillis, highestPhase, CURTAILED_PRECEDENCE + highestPhase.precedence);
+        }
+        EventExtent lasting = findCurtailingEvent(fromMillis, toMillis, Phase.WINDOW);
+        return lasting == null
+                ? divideTime(own, fromMillis, toMillis, /* phase= */ null, IntervalShare.CURTAILED_WINDOW_PRECEDENCE)
+                : assignInterval(own, lasting, toMillis - fromMillis, IntervalShare.CURTAILED_WINDOW_PRECEDENCE);
     }
 
-    /** Returns the event of each period that starts before {@code timeMillis}, newest command first. */
-    private Stream<EventExtent> streamCurtailingEvents(long timeMillis) {
-        return periods.reversed().stream()
-                .filter(period -> period.startMillis < timeMillis)
-                .map(Period::extent);
+    /** @param phase that of the events whose periods count; null for the overruns of any event */
+    private Weights divideTime(EventExtent own, long fromMillis, long toMillis, @Nullable Phase phase, int precedence) {
+        List<Period> olderPeriods = new ArrayList<>(periods.size());
+        long ownMillis = 0;
+        long totalMillis = 0;
+        for (Period period : periods) {
+            if (period.overlapsRange(fromMillis, toMillis)
+                    && (phase == null
+                            ? period.isOverrun(fromMillis, toMillis)
+                            : period.extent.findPhase(fromMillis) == phase)) {
+                long millis = period.weight
+                        * countUncoveredMillis(
+                                olderPeriods,
+                                0,
+                                period.deviceIndex,
+                                Math.max(fromMillis, period.startMillis),
+                                Math.min(toMillis, period.endMillis));
+                ownMillis += period.extent.equals(own) ? millis : 0;
+                totalMillis += millis;
+                olderPeriods.add(period);
+            }
+        }
+        return new Weights(ownMillis, totalMillis, precedence);
+    }
+
+    /** Returns how much of a range lies in none of the device's periods in {@code covering} from {@code firstIndex} on. */
+    private static long countUncoveredMillis(
+            List<Period> covering, int firstIndex, int deviceIndex, long fromMillis, long toMillis) {
+        for (int index = firstIndex; index < covering.size() && fromMillis < toMillis; index++) {
+            Period period = covering.get(index);
+            if (period.deviceIndex == deviceIndex && period.overlapsRange(fromMillis, toMillis)) {
+                return countUncoveredMillis(covering, index + 1, deviceIndex, fromMillis, period.startMillis)
+                        + countUncoveredMillis(covering, index + 1, deviceIndex, period.endMillis, toMillis);
+            }
+        }
+        return Math.max(0, toMillis - fromMillis);
+    }
+
+    /** Returns the event of the newest command whose period starts before the interval's end, and that has at least {@code minPhase} in it. */
+    private @Nullable EventExtent findCurtailingEvent(long fromMillis, long toMillis, Phase minPhase) {
+        for (int index = periods.size() - 1; index >= 0; index--) {
+            Period period = periods.get(index);
+            if (period.startMillis < toMillis
+                    && period.extent.findPhase(fromMillis).compareTo(minPhase) >= 0) {
+                return period.extent;
+            }
+        }
+        return null;
     }
 
     /** An interval without a period belongs to the event that curtailed the device last or, before that, selected it first. */
-    private Weights computeIdleWeights(long fromMillis, long toMillis) {
-        return Stream.concat(streamCurtailingEvents(toMillis), getSelections().stream())
-                .filter(extent -> extent.findPhase(fromMillis) != Phase.UNMEASURED)
-                .findFirst()
-                .map(extent ->
-                        new Weights(Map.of(extent, toMillis - fromMillis), extent.findPhase(fromMillis).precedence))
-                .orElse(new Weights(Map.of(), 0));
+    private @Nullable Weights computeIdleWeights(EventExtent own, long fromMillis, long toMillis) {
+        EventExtent owner = findCurtailingEvent(fromMillis, toMillis, Phase.REBOUND);
+        for (int index = 0; owner == null && index < selections.size(); index++) {
+            owner = getSelection(index).findPhase(fromMillis) == Phase.UNMEASURED ? null : getSelection(index);
+        }
+        return owner == null
+                ? null
+                : assignInterval(own, owner, toMillis - fromMillis, owner.findPhase(fromMillis).precedence);
+    }
+
+    private static Weights assignInterval(EventExtent own, EventExtent owner, long intervalMillis, int precedence) {
+        return new Weights(owner.equals(own) ? intervalMillis : 0, intervalMillis, precedence);
     }
 }

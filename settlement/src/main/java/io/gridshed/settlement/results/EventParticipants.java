@@ -24,6 +24,7 @@ import io.gridshed.registry.device.OwnershipPeriods;
 import io.gridshed.settlement.verification.EventFacts;
 import io.gridshed.settlement.verification.IntervalRange;
 import io.gridshed.settlement.verification.IntervalShare;
+import io.gridshed.settlement.verification.OtherHome;
 import io.gridshed.settlement.verification.Participant;
 import io.gridshed.settlement.verification.ReadingLoader;
 import io.gridshed.settlement.verification.ResultRow;
@@ -34,9 +35,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -69,7 +69,15 @@ public final class EventParticipants implements ParticipantPages {
     /** All events must be as of the same control index. */
     public EventParticipants(
             CellEvent event, List<CellEvent> otherEvents, DeviceRegistry registry, VerificationParameters parameters) {
-        this(event, otherEvents, registry, parameters, List.of(), List.of(), (_, _, _) -> null);
+        this(
+                event,
+                otherEvents,
+                registry,
+                parameters,
+                List.of(),
+                List.of(),
+                (_, _, _) -> null,
+                ParallelMapper.SEQUENTIAL);
     }
 
     /**
@@ -83,7 +91,8 @@ public final class EventParticipants implements ParticipantPages {
             VerificationParameters parameters,
             List<IntervalRange> creditedIntervals,
             List<LogGap> gaps,
-            ReadingLoader statusLoader) {
+            ReadingLoader statusLoader,
+            ParallelMapper mapper) {
         this.event = event;
         this.statusLoader = statusLoader;
         mayLackCommands = CommandReceipts.mayLackCommands(event, gaps);
@@ -100,7 +109,7 @@ public final class EventParticipants implements ParticipantPages {
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         commands = new EventCommands(event, parameters);
         units = new EventUnits(registry.getUnits(), strata);
-        treatedHomes = new TreatedHomes(roster, strata, registry.getUnits().getHomes());
+        treatedHomes = new TreatedHomes(roster, strata, registry.getUnits().getHomes(), mapper);
         strataByPage = DevicePages.indexByPage(
                 IntStream.range(0, strata.getStratumCount()).boxed().toList(), strata::getMembers);
     }
@@ -173,7 +182,7 @@ public final class EventParticipants implements ParticipantPages {
         @Nullable Participant[] previous = new Participant[PAGE_SIZE];
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
-        Map<Integer, DeviceTimeline> timelines = ownership.buildTimelines(firstIndex);
+        Int2ObjectMap<DeviceTimeline> timelines = ownership.buildTimelines(firstIndex);
         var reported = new ReportedCredit(event, parameters.countWindowIntervals(), firstIndex, statusLoader);
         List<Participant> page = new ArrayList<>();
         for (Int2ObjectMap.Entry<RosterMember> entry :
@@ -181,15 +190,19 @@ public final class EventParticipants implements ParticipantPages {
             int deviceIndex = entry.getIntKey();
             int slot = deviceIndex - firstIndex;
             boolean hasRow = treated.contains(deviceIndex) || (roster.isMigrated() && previous[slot] != null);
-            (hasRow ? Optional.of(entry.getValue()) : treatedHomes.filterControl(entry.getValue(), deviceIndex))
-                    .ifPresent(enrolled -> page.add(createParticipant(
-                            deviceIndex,
-                            enrolled,
-                            stratumIndexes[slot],
-                            histories[slot],
-                            timelines.get(slot),
-                            reported,
-                            previous[slot])));
+            RosterMember enrolled = hasRow
+                    ? entry.getValue()
+                    : treatedHomes.filterControl(entry.getValue(), deviceIndex).orElse(null);
+            if (enrolled != null) {
+                page.add(createParticipant(
+                        deviceIndex,
+                        enrolled,
+                        stratumIndexes[slot],
+                        histories[slot],
+                        timelines.get(slot),
+                        reported,
+                        previous[slot]));
+            }
         }
         return page;
     }
@@ -214,10 +227,12 @@ public final class EventParticipants implements ParticipantPages {
 
         List<IntervalRange> unowned = listUnownedIntervals(registry, parameters, deviceIndex);
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
-        List<IntervalRange> excluded = mergeRanges(Iterables.concat(shares.excludedIntervals(), unowned));
+        List<IntervalRange> excluded = IntervalRange.mergeRanges(shares.excludedIntervals(), unowned);
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(unowned, intervalShares);
-        if (member.isTreated() && !excluded.isEmpty()) {
+        if (member.isTreated()
+                && !excluded.isEmpty()
+                && (reported.hasReadings() || SignedCredit.hasSignedCredit(previous))) {
             List<IntervalRange> kept = SignedCredit.listKeptIntervals(
                     previous,
                     reported.listIntervals(deviceIndex, shares.intervalShares(), unowned),
@@ -248,18 +263,22 @@ public final class EventParticipants implements ParticipantPages {
                 separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
-                mergeRanges(Iterables.concat(excluded, ownership.listPauses(timeline), lost)),
+                IntervalRange.mergeRanges(excluded, IntervalRange.mergeRanges(ownership.listPauses(timeline), lost)),
                 MeteringKind.ALL.get(record.getMeteringKind()).getExternalName(),
                 shares.handoverSeconds(),
                 hasShares ? intervalShares : null,
                 hasShares ? ownership.listSpans(member, timeline) : null,
                 hasShares ? findUnit(deviceIndex, previous) : null,
                 hasShares ? record.getProgram() : null,
-                hasShares
-                        ? ImmutableList.copyOf(Iterables.concat(
-                                enrolled.listOtherHomes(), treatedHomes.listOtherPrograms(deviceIndex)))
-                        : null,
+                hasShares ? listOtherHomes(enrolled, deviceIndex) : null,
                 (hasShares && isIneligible) ? Boolean.TRUE : null);
+    }
+
+    private List<OtherHome> listOtherHomes(RosterMember enrolled, int deviceIndex) {
+        Collection<OtherHome> otherPrograms = treatedHomes.listOtherPrograms(deviceIndex);
+        return otherPrograms.isEmpty()
+                ? enrolled.listOtherHomes()
+                : ImmutableList.copyOf(Iterables.concat(enrolled.listOtherHomes(), otherPrograms));
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {
@@ -295,6 +314,6 @@ public final class EventParticipants implements ParticipantPages {
     }
 
     static List<IntervalRange> mergeRanges(Iterable<IntervalRange> ranges) {
-        return Iterables.isEmpty(ranges) ? List.of() : IntervalRange.fromRangeSet(IntervalRange.toRangeSet(ranges));
+        return IntervalRange.mergeRanges(ImmutableList.copyOf(ranges), List.of());
     }
 }

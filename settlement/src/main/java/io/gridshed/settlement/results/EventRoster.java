@@ -38,7 +38,6 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -180,12 +179,13 @@ final class EventRoster {
      */
     Int2ObjectMap<RosterMember> readPage(RoaringBitmap devices, int firstIndex, List<ResultRow> publishedRows) {
         // The writer saves the earlier record before it changes the columns, so they are read first.
-        Int2ObjectMap<DeviceRecord> presentRecords = new Int2ObjectLinkedOpenHashMap<>();
+        Int2ObjectMap<DeviceRecord> presentRecords = new Int2ObjectLinkedOpenHashMap<>(
+                (int) devices.rangeCardinality(firstIndex, firstIndex + (long) PAGE_SIZE));
         DevicePages.forEachSlot(
                 devices,
                 firstIndex,
                 slot -> presentRecords.put(firstIndex + slot, registry.getResultFields(firstIndex + slot)));
-        Int2ObjectMap<RosterMember> members = new Int2ObjectLinkedOpenHashMap<>();
+        Int2ObjectMap<RosterMember> members = new Int2ObjectLinkedOpenHashMap<>(presentRecords.size());
         if (presentRecords.isEmpty()) {
             return members;
         }
@@ -240,14 +240,13 @@ final class EventRoster {
             RoaringBitmap devices,
             IntFunction<List<ResultRow>> readPublishedPage,
             ObjIntConsumer<RosterMember> consumer) {
-        PeekableIntIterator iterator = devices.getIntIterator();
-        while (iterator.hasNext()) {
-            int firstIndex = DevicePages.getFirstIndex(iterator.peekNext());
-            readPage(devices, firstIndex, isMigrated() ? readPublishedPage.apply(firstIndex / PAGE_SIZE) : List.of())
-                    .int2ObjectEntrySet()
-                    .forEach(entry -> consumer.accept(entry.getValue(), entry.getIntKey()));
-            iterator.advanceIfNeeded(firstIndex + PAGE_SIZE);
-        }
+        DevicePages.streamFirstIndexes(devices)
+                .forEachOrdered(firstIndex -> readPage(
+                                devices,
+                                firstIndex,
+                                isMigrated() ? readPublishedPage.apply(firstIndex / PAGE_SIZE) : List.of())
+                        .int2ObjectEntrySet()
+                        .forEach(entry -> consumer.accept(entry.getValue(), entry.getIntKey())));
     }
 
     /** Replaces the fields of {@code record} that {@code row} has. */

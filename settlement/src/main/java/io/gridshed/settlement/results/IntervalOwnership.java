@@ -1,6 +1,7 @@
 package io.gridshed.settlement.results;
 
-import com.google.common.collect.ImmutableList;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -14,16 +15,13 @@ import io.gridshed.settlement.verification.IntervalRange;
 import io.gridshed.settlement.verification.IntervalShare;
 import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.settlement.verification.Verifier;
-import java.time.Instant;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -47,11 +45,19 @@ final class IntervalOwnership {
     record Member(String deviceId, int deviceIndex, boolean isTreated, long surveyMillis, int firstOffset) {}
 
     private final VerificationParameters parameters;
+    private final long windowStartMillis;
+    private final long intervalMillis;
+    private final int windowCount;
+    private final long adjustedEndMillis;
     private final IntervalRange measured;
     private final IntervalRange compared;
     private final long reboundMillis;
     private final EventExtent ownExtent;
     private final List<EventExtent> otherExtents;
+
+    /** By event, the {@link #findBoundaries} of its phases. */
+    private final Map<EventExtent, BitSet> boundariesByExtent = new HashMap<>();
+
     private final boolean hasHandovers;
     private final List<IntervalRange> pauses;
 
@@ -64,6 +70,10 @@ final class IntervalOwnership {
             RoaringBitmap participants,
             VerificationParameters parameters) {
         this.parameters = parameters;
+        windowStartMillis = parameters.windowStart().toEpochMilli();
+        intervalMillis = parameters.intervalSeconds() * 1000L;
+        windowCount = parameters.countWindowIntervals();
+        adjustedEndMillis = computeStartMillis(parameters.countAdjustedIntervals());
         measured = parameters.computeMeasuredRange();
         compared = parameters.computeComparedRange();
         reboundMillis = computeStartMillis(parameters.countReboundIntervals()) - computeStartMillis(0);
@@ -82,18 +92,23 @@ final class IntervalOwnership {
                         || adjustmentRanges.stream().anyMatch(range -> affectsRange(other, range)))
                 .map(other -> new EventExtent(other, participants, parameters))
                 .toList();
+        for (EventExtent extent : Iterables.concat(List.of(ownExtent), otherExtents)) {
+            var boundaries = new BitSet();
+            extent.forEachBoundary(timeMillis -> addBoundaries(boundaries, timeMillis));
+            boundariesByExtent.put(extent, boundaries);
+        }
         var adjusted = new IntervalRange(0, parameters.countAdjustedIntervals());
         hasHandovers = parameters.method() == BaselineMethod.CONTROL_GROUP
                 && otherExtents.stream().anyMatch(other -> affectsRange(other.getEvent(), adjusted));
     }
 
     /** Returns the timelines of a page's selected devices by slot, or none if it has neither another event's device nor an overrun. */
-    Map<Integer, DeviceTimeline> buildTimelines(int firstIndex) {
-        Map<Integer, DeviceTimeline> bySlot = new HashMap<>();
+    Int2ObjectMap<DeviceTimeline> buildTimelines(int firstIndex) {
+        Int2ObjectMap<DeviceTimeline> bySlot = new Int2ObjectOpenHashMap<>(Verifier.PAGE_SIZE);
         if (ownExtent.mayOverrun(firstIndex, firstIndex + Verifier.PAGE_SIZE)
                 || otherExtents.stream().anyMatch(extent -> extent.hasDevicesInPage(firstIndex))) {
             for (EventExtent extent : Iterables.concat(List.of(ownExtent), otherExtents)) {
-                extent.fillTimelines(firstIndex, slot -> bySlot.computeIfAbsent(slot, _ -> new DeviceTimeline()));
+                extent.fillTimelines(firstIndex, slot -> bySlot.computeIfAbsent(slot, (int _) -> new DeviceTimeline()));
             }
         }
         return bySlot;
@@ -104,7 +119,7 @@ final class IntervalOwnership {
     DeviceTimeline buildHomeTimeline(int[] deviceIndexes) {
         var timeline = new DeviceTimeline();
         otherExtents.forEach(extent -> extent.fillHomeTimeline(deviceIndexes, timeline));
-        if (timeline.getSelections().isEmpty()
+        if (timeline.countSelections() == 0
                 && IntStream.of(deviceIndexes).noneMatch(index -> ownExtent.mayOverrun(index, index + 1))) {
             return null;
         }
@@ -141,23 +156,23 @@ final class IntervalOwnership {
         if (member.firstOffset > measured.start()) {
             excluded.add(new IntervalRange(measured.start(), member.firstOffset));
         }
-        if (timeline == null || timeline.getSelections().stream().allMatch(ownExtent::equals)) {
+        if (timeline == null || !timeline.hasSelectionByOther(ownExtent)) {
             return new Shares(excluded, timeline == null ? List.of() : listOverrunShares(timeline), 0);
         }
         List<IntervalShare> shares = new ArrayList<>();
         double handoverMillis = 0;
-        int start = compared.start();
-        for (int end : listBoundaries(timeline).subSet(start, false, measured.end(), true)) {
-            var range = new IntervalRange(start, end);
-            Optional<IntervalShare> share = findShare(member, timeline, range);
-            share.ifPresent(value -> appendShare(shares, value));
-            double fraction = share.map(IntervalShare::computeFraction).orElse(1.0);
+        BitSet boundaries = findBoundaries(timeline);
+        for (int start = compared.start(); start < measured.end(); ) {
+            int end = compared.start() + boundaries.nextSetBit(start - compared.start() + 1);
+            IntervalShare share = findShare(member, timeline, start, end);
+            double fraction = share == null ? 1 : share.computeFraction();
+            if (share != null) {
+                appendShare(shares, share);
+            }
             if (fraction == 0 && end > measured.start()) {
                 excluded.add(new IntervalRange(Math.max(start, measured.start()), end));
             }
-            if (member.isTreated
-                    && start >= Math.max(0, member.firstOffset)
-                    && start < parameters.countWindowIntervals()) {
+            if (member.isTreated && start >= Math.max(0, member.firstOffset) && start < windowCount) {
                 handoverMillis += countHandoverMillis(member, timeline, start, fraction);
             }
             start = end;
@@ -168,10 +183,10 @@ final class IntervalOwnership {
 
     /** Returns the shares of a device or home that no other event has selected. */
     private List<IntervalShare> listOverrunShares(DeviceTimeline timeline) {
-        int windowCount = parameters.countWindowIntervals();
-        int endOffset = timeline.getPeriods().stream()
-                .mapToInt(period -> computeOffset(period.overrunEndMillis()))
-                .reduce(windowCount, Math::max);
+        int endOffset = windowCount;
+        for (Period period : timeline.getPeriods()) {
+            endOffset = Math.max(endOffset, computeOffset(period.overrunEndMillis()));
+        }
         return endOffset == windowCount
                 ? List.of()
                 : List.of(new IntervalShare(windowCount, endOffset, 1, 1, IntervalShare.CURTAILED_WINDOW_PRECEDENCE));
@@ -182,9 +197,11 @@ final class IntervalOwnership {
         if (!hasHandovers || timeline == null) {
             return List.of();
         }
-        List<CurtailedSpan> spans = new ArrayList<>();
-        for (Period period : ImmutableList.sortedCopyOf(
-                Comparator.comparingLong(timeline::getEffectiveStartMillis), timeline.getPeriods())) {
+        List<CurtailedSpan> spans = new ArrayList<>(timeline.getPeriods().size());
+        List<Period> periods = new ArrayList<>(timeline.getPeriods());
+        periods.sort((first, second) ->
+                Long.compare(timeline.getEffectiveStartMillis(first), timeline.getEffectiveStartMillis(second)));
+        for (Period period : periods) {
             int previousEndSeconds =
                     spans.isEmpty() ? Integer.MIN_VALUE : spans.getLast().endSeconds();
             int startSeconds =
@@ -210,8 +227,7 @@ final class IntervalOwnership {
 
     /** Rounds up, so that a span reaches into the same last interval as its period. */
     private int computeWindowSeconds(long timeMillis) {
-        long limitedMillis = Math.min(timeMillis, computeStartMillis(parameters.countAdjustedIntervals()));
-        return (int) Math.ceilDiv(limitedMillis - parameters.windowStart().toEpochMilli(), 1000);
+        return (int) Math.ceilDiv(Math.min(timeMillis, adjustedEndMillis) - windowStartMillis, 1000);
     }
 
     /** Returns whether {@code other} measures an interval of {@code range}, or one of its periods or their rebound reaches into it. */
@@ -238,56 +254,65 @@ final class IntervalOwnership {
         }
     }
 
-    /** Returns the offsets at which the outcome can change. */
-    private NavigableSet<Integer> listBoundaries(DeviceTimeline timeline) {
-        NavigableSet<Integer> boundaries = new TreeSet<>(List.of(measured.end()));
-        long minMillis = computeStartMillis(compared.start());
-        long maxMillis = computeStartMillis(measured.end());
-        LongConsumer addInterval = timeMillis -> {
-            int offset = computeOffset(Math.clamp(timeMillis, minMillis, maxMillis));
-            boundaries.add(offset);
-            boundaries.add(offset + 1);
-        };
+    /** Returns the offsets at which the outcome can change, less the start of {@link #compared}. The end of {@link #measured} is one. */
+    private BitSet findBoundaries(DeviceTimeline timeline) {
+        var boundaries = new BitSet(compared.countIntervals() + 2);
+        boundaries.set(measured.end() - compared.start());
         for (Period period : timeline.getPeriods()) {
-            addInterval.accept(period.startMillis());
-            addInterval.accept(period.endMillis());
-            Optional.ofNullable(period.missedPause()).ifPresent(missed -> addInterval.accept(missed.upperEndpoint()));
+            addBoundaries(boundaries, period.startMillis());
+            addBoundaries(boundaries, period.endMillis());
+            if (period.missedPause() != null) {
+                addBoundaries(boundaries, period.missedPause().upperEndpoint());
+            }
         }
-        timeline.getSelections().forEach(extent -> extent.forEachBoundary(addInterval));
+        for (int index = 0; index < timeline.countSelections(); index++) {
+            boundaries.or(requireNonNull(boundariesByExtent.get(timeline.getSelection(index))));
+        }
         return boundaries;
     }
 
-    /** Returns the share of each interval of {@code range}, which no boundary divides, or nothing if no event claims them. */
-    private Optional<IntervalShare> findShare(Member member, DeviceTimeline timeline, IntervalRange range) {
+    /** Adds the start and the end of the interval of {@code timeMillis}. */
+    private void addBoundaries(BitSet boundaries, long timeMillis) {
+        int offset = computeOffset(
+                Math.clamp(timeMillis, computeStartMillis(compared.start()), computeStartMillis(measured.end())));
+        boundaries.set(offset - compared.start(), offset - compared.start() + 2);
+    }
+
+    /** Returns the share of each interval from {@code start} to {@code end}, which no boundary divides, or null if no event claims them. */
+    private @Nullable IntervalShare findShare(Member member, DeviceTimeline timeline, int start, int end) {
         if (!member.isTreated) {
-            return isContaminated(member, timeline, range.start())
-                    ? Optional.of(IntervalShare.createExclusion(range))
-                    : Optional.empty();
+            return isContaminated(member, timeline, start)
+                    ? IntervalShare.createExclusion(new IntervalRange(start, end))
+                    : null;
         }
         DeviceTimeline.Weights weights =
-                timeline.computeWeights(computeStartMillis(range.start()), computeStartMillis(range.start() + 1));
-        return weights.millisByEvent().values().stream()
-                .reduce(Long::sum)
-                .map(totalMillis -> new IntervalShare(
-                        range.start(),
-                        range.end(),
-                        weights.millisByEvent().getOrDefault(ownExtent, 0L),
-                        totalMillis,
-                        weights.precedence()));
+                timeline.computeWeights(ownExtent, computeStartMillis(start), computeStartMillis(start + 1));
+        return weights == null
+                ? null
+                : new IntervalShare(start, end, weights.ownMillis(), weights.totalMillis(), weights.precedence());
     }
 
     private static void appendShare(List<IntervalShare> shares, IntervalShare share) {
-        boolean continuesLast = !shares.isEmpty()
-                && shares.getLast()
-                        .withRange(shares.getLast().end(), share.end())
-                        .equals(share);
-        shares.add(continuesLast ? share.withRange(shares.removeLast().start(), share.end()) : share);
+        IntervalShare last = shares.isEmpty() ? null : shares.getLast();
+        if (last != null
+                && last.end() == share.start()
+                && last.ownWeight() == share.ownWeight()
+                && last.totalWeight() == share.totalWeight()
+                && last.precedence() == share.precedence()) {
+            shares.set(shares.size() - 1, share.withRange(last.start(), share.end()));
+        } else {
+            shares.add(share);
+        }
     }
 
     private boolean isContaminated(Member control, DeviceTimeline timeline, int offset) {
-        return timeline.getPeriods().stream()
-                .anyMatch(period -> period.startMillis() < computeStartMillis(offset + 1)
-                        && isVisibleAgainstControls(control, period, offset));
+        for (Period period : timeline.getPeriods()) {
+            if (period.startMillis() < computeStartMillis(offset + 1)
+                    && isVisibleAgainstControls(control, period, offset)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns false for a period that has ended before {@code offset}, and whose rebound is in both arms. */
@@ -301,7 +326,8 @@ final class IntervalOwnership {
         long fromMillis = computeStartMillis(offset);
         long untilMillis = computeStartMillis(offset + 1);
         double handoverMillis = 0;
-        for (Period period : timeline.getPeriods().reversed()) {
+        for (int index = timeline.getPeriods().size() - 1; index >= 0; index--) {
+            Period period = timeline.getPeriods().get(index);
             long sinceMillis = Math.max(fromMillis, timeline.getEffectiveStartMillis(period));
             if (sinceMillis < untilMillis) {
                 if (period.extent().getReboundEndMillis() > fromMillis
@@ -316,10 +342,10 @@ final class IntervalOwnership {
     }
 
     private int computeOffset(long timeMillis) {
-        return parameters.computeIntervalOffset(Instant.ofEpochMilli(timeMillis));
+        return Math.toIntExact(Math.floorDiv(timeMillis - windowStartMillis, intervalMillis));
     }
 
     private long computeStartMillis(int offset) {
-        return parameters.computeIntervalStart(offset).toEpochMilli();
+        return windowStartMillis + offset * intervalMillis;
     }
 }

@@ -1,14 +1,14 @@
 package io.gridshed.settlement.results;
 
 import com.google.common.hash.HashCode;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import io.gridshed.settlement.verification.Sha256;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The SHA-256 Merkle tree of RFC 6962. A result has one tree per page, and one over the roots of its pages. */
 public final class MerkleTree {
-    private static final HashFunction SHA_256 = Hashing.sha256();
+
     private static final byte LEAF_PREFIX = 0;
     private static final byte NODE_PREFIX = 1;
 
@@ -18,15 +18,26 @@ public final class MerkleTree {
     private MerkleTree() {}
 
     public static HashCode hashLeaf(byte[] content) {
-        return SHA_256.newHasher().putByte(LEAF_PREFIX).putBytes(content).hash();
+        return hashLeaf(Sha256.createDigest(), content, 0, content.length);
     }
 
+    static HashCode hashLeaf(MessageDigest digest, byte[] content, int offset, int length) {
+        digest.update(LEAF_PREFIX);
+        digest.update(content, offset, length);
+        return HashCode.fromBytes(digest.digest());
+    }
+
+    /** Pairs the nodes level by level, and promotes an odd last one. That gives the tree which the RFC defines from the top. */
     public static HashCode computeRoot(List<HashCode> nodes) {
-        if (nodes.size() <= 1) {
-            return nodes.isEmpty() ? SHA_256.hashBytes(new byte[0]) : nodes.getFirst();
+        MessageDigest digest = Sha256.createDigest();
+        byte[][] level = nodes.stream().map(HashCode::asBytes).toArray(byte[][]::new);
+        for (int count = level.length; count > 1; count = Math.ceilDiv(count, 2)) {
+            for (int index = 0; index < count; index += 2) {
+                level[index / 2] =
+                        index + 1 < count ? hashChildren(digest, level[index], level[index + 1]) : level[index];
+            }
         }
-        int split = Integer.highestOneBit(nodes.size() - 1);
-        return hashChildren(computeRoot(nodes.subList(0, split)), computeRoot(nodes.subList(split, nodes.size())));
+        return HashCode.fromBytes(nodes.isEmpty() ? digest.digest() : level[0]);
     }
 
     /** Returns a new list of the steps from {@code nodes.get(index)} to the root. */
@@ -45,19 +56,18 @@ public final class MerkleTree {
 
     /** Returns the root that {@code path} leads to from {@code leafHash}. */
     public static HashCode followPath(HashCode leafHash, List<PathStep> path) {
-        HashCode node = leafHash;
+        MessageDigest digest = Sha256.createDigest();
+        byte[] node = leafHash.asBytes();
         for (PathStep step : path) {
-            HashCode sibling = HashCode.fromString(step.siblingHash);
-            node = step.isSiblingLeft ? hashChildren(sibling, node) : hashChildren(node, sibling);
+            byte[] sibling = HashCode.fromString(step.siblingHash).asBytes();
+            node = step.isSiblingLeft ? hashChildren(digest, sibling, node) : hashChildren(digest, node, sibling);
         }
-        return node;
+        return HashCode.fromBytes(node);
     }
 
-    private static HashCode hashChildren(HashCode left, HashCode right) {
-        return SHA_256.newHasher()
-                .putByte(NODE_PREFIX)
-                .putBytes(left.asBytes())
-                .putBytes(right.asBytes())
-                .hash();
+    private static byte[] hashChildren(MessageDigest digest, byte[] left, byte[] right) {
+        digest.update(NODE_PREFIX);
+        digest.update(left);
+        return digest.digest(right);
     }
 }

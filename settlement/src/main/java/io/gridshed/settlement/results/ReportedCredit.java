@@ -42,6 +42,11 @@ final class ReportedCredit {
         });
     }
 
+    /** Returns false if {@link #listIntervals} is empty for every device. */
+    boolean hasReadings() {
+        return block.get().isPresent();
+    }
+
     /**
      * @param shares the treated device's, by the log
      * @param unowned the intervals that belong to another region

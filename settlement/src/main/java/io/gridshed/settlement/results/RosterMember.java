@@ -41,6 +41,9 @@ record RosterMember(List<Enrollment> enrollments, boolean hasChangedHome, List<I
 
     /** Returns this member with the enrollments whose home passes {@code homeIdFilter}, if there are any. */
     Optional<RosterMember> filterHomes(Predicate<String> homeIdFilter) {
+        if (enrollments.size() == 1) {
+            return homeIdFilter.test(getRecord().getHomeId()) ? Optional.of(this) : Optional.empty();
+        }
         List<Enrollment> kept = enrollments.stream()
                 .filter(enrollment -> homeIdFilter.test(enrollment.record.getHomeId()))
                 .toList();

@@ -3,8 +3,7 @@ package io.gridshed.settlement.results;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import io.gridshed.settlement.verification.BaselineMethod;
 import io.gridshed.settlement.verification.CurtailedSpan;
@@ -21,19 +20,15 @@ import io.gridshed.settlement.verification.UnitSpan;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -87,14 +82,15 @@ public final class RowCodec {
     private static final int FLAGS_INDEX = COLUMNS.indexOf("flags");
     private static final Pattern HOME_PATTERN =
             Pattern.compile("(treated|control):(\\d+\\.\\.\\d+):(-?\\d+):([^:]*):([^:]*)");
-    private static final Pattern SHARE_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\d+)/(\\d+):(\\d+)");
-    private static final Pattern SPAN_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\w+)");
+    private static final Map<String, ResultFlag> FLAGS_BY_NAME =
+            Maps.uniqueIndex(EnumSet.allOf(ResultFlag.class), ResultFlag::toString);
+    private static final Map<String, CurtailedSpan.Source> SOURCES_BY_NAME =
+            Maps.uniqueIndex(EnumSet.allOf(CurtailedSpan.Source.class), CurtailedSpan.Source::toString);
     private static final int MAX_BYTES_PER_CHAR = 3;
     private static final VarHandle BIG_ENDIAN_INTS =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final String TREATED_ARM = "treated";
-    private static final String CONTROL_ARM = "control";
-    private static final Splitter LIST_SPLITTER = Splitter.on(' ').omitEmptyStrings();
+    static final String TREATED_ARM = "treated";
+    static final String CONTROL_ARM = "control";
 
     private RowCodec() {}
 
@@ -110,55 +106,8 @@ public final class RowCodec {
 
     /** Returns the fields in the format version in which the row was computed. */
     public static List<String> formatFields(ResultRow row) {
-        Participant participant = row.participant();
-        List<String> fields = new ArrayList<>(COLUMNS.size());
-        Collections.addAll(
-                fields,
-                participant.deviceId(),
-                Integer.toString(participant.deviceIndex()),
-                participant.homeId(),
-                participant.feeder(),
-                participant.deviceType(),
-                Integer.toString(participant.stratum()),
-                participant.treated() ? TREATED_ARM : CONTROL_ARM,
-                participant.commands(),
-                formatList(participant.excludedIntervals(), RowCodec::formatRange),
-                row.method().toString(),
-                Long.toString(row.shedWh()),
-                Long.toString(row.meteredWh()),
-                Long.toString(row.reboundWh()),
-                Long.toString(row.grossDischargeWh()),
-                Integer.toString(row.missingIntervalCount()),
-                formatDays(row.selectedDays()),
-                row.adjustment(),
-                formatList(row.flags(), ResultFlag::toString),
-                Integer.toString(row.readingCount()),
-                row.inputHash());
-        RampShed ramps = row.ramps();
-        if (ramps != null) {
-            Collections.addAll(
-                    fields,
-                    String.valueOf(participant.metering()),
-                    String.valueOf(participant.handoverSeconds()),
-                    Long.toString(ramps.rampInShedWh()),
-                    Long.toString(ramps.rampOutShedWh()));
-        }
-        if (ramps != null && participant.intervalShares() != null) {
-            fields.add(formatList(participant.resolveIntervalShares(), RowCodec::formatShare));
-            fields.add(formatList(
-                    participant.resolveCurtailedSpans(),
-                    span -> span.startSeconds() + ".." + span.endSeconds() + ":" + span.source()));
-            UnitSpan unit = participant.unit();
-            fields.add(unit == null ? "" : unit.first() + ".." + unit.last());
-            fields.add(Strings.nullToEmpty(participant.program()));
-            if (participant.otherHomes() != null) {
-                fields.add(formatList(participant.resolveOtherHomes(), RowCodec::formatHome));
-                MissedRelease missed = row.resolveMissedRelease();
-                fields.add(formatList(missed.intervalSheds(), shed -> shed.offset() + ":" + shed.shedWh()));
-                fields.add(formatList(missed.unsettledIntervals(), RowCodec::formatRange));
-            }
-        }
-        return fields;
+        byte[] encoded = RowEncoder.encodeRow(row);
+        return decodeFields(encoded, ByteBuffer.wrap(encoded), COLUMNS.size());
     }
 
     /** @throws IllegalArgumentException if a field is malformed */
@@ -226,23 +175,27 @@ public final class RowCodec {
     public static List<ResultRow> decodeRows(byte[] page, int formatVersion) {
         int columnCount = listColumns(formatVersion).size();
         List<ResultRow> rows = new ArrayList<>();
-        List<String> fields = new ArrayList<>(columnCount);
         ByteBuffer buffer = ByteBuffer.wrap(page);
         while (buffer.hasRemaining()) {
-            int length = buffer.getInt();
-            fields.add(new String(page, buffer.position(), length, UTF_8));
-            buffer.position(buffer.position() + length);
-            if (fields.size() == columnCount) {
-                rows.add(parseFields(fields));
-                fields.clear();
-            }
+            rows.add(parseFields(decodeFields(page, buffer, columnCount)));
         }
         return rows;
     }
 
+    /** Decodes the next {@code maxCount} fields, or fewer at the end, into a new list. {@code buffer} wraps {@code bytes}. */
+    private static List<String> decodeFields(byte[] bytes, ByteBuffer buffer, int maxCount) {
+        List<String> fields = new ArrayList<>(maxCount);
+        while (fields.size() < maxCount && buffer.hasRemaining()) {
+            int length = buffer.getInt();
+            fields.add(length == 0 ? "" : new String(bytes, buffer.position(), length, UTF_8));
+            buffer.position(buffer.position() + length);
+        }
+        return fields;
+    }
+
     /** Returns the row's Merkle leaf. */
     public static HashCode hashRow(ResultRow row) {
-        return MerkleTree.hashLeaf(encodeFields(formatFields(row)));
+        return MerkleTree.hashLeaf(RowEncoder.encodeRow(row));
     }
 
     /** Describes the first column in which two rows differ, or returns the empty string. */
@@ -258,27 +211,19 @@ public final class RowCodec {
         return "";
     }
 
-    private static String formatDays(List<Integer> days) {
-        var text = new StringBuilder(3 * days.size());
-        for (int day : days) {
-            (text.isEmpty() ? text : text.append(' ')).append(day);
-        }
-        return text.toString();
-    }
-
-    private static <T> String formatList(Collection<T> elements, Function<T, String> formatter) {
-        if (elements.isEmpty()) {
-            return "";
-        }
-        StringJoiner joiner = new StringJoiner(" ");
-        elements.forEach(element -> joiner.add(formatter.apply(element)));
-        return joiner.toString();
-    }
-
     private static <T> List<T> parseList(String text, Function<String, T> parser) {
-        return text.isEmpty()
-                ? List.of()
-                : LIST_SPLITTER.splitToStream(text).map(parser).toList();
+        if (text.isEmpty()) {
+            return List.of();
+        }
+        List<T> elements = new ArrayList<>();
+        for (int start = 0, end; start < text.length(); start = end + 1) {
+            end = text.indexOf(' ', start);
+            end = end < 0 ? text.length() : end;
+            if (start < end) {
+                elements.add(parser.apply(text.substring(start, end)));
+            }
+        }
+        return elements;
     }
 
     private static @Nullable UnitSpan parseUnit(String text) {
@@ -290,29 +235,13 @@ public final class RowCodec {
     }
 
     private static IntervalShed parseIntervalShed(String text) {
-        List<String> parts = Splitter.on(':').splitToList(text);
-        checkArgument(parts.size() == 2, "missed_release_sheds='%s' is not OFFSET:SHED_WH", text);
-        return new IntervalShed(Integer.parseInt(parts.getFirst()), Long.parseLong(parts.getLast()));
-    }
-
-    private static String formatRange(IntervalRange range) {
-        return range.start() + ".." + range.end();
+        var parts = new ElementParser("missed_release_sheds", text, "OFFSET:SHED_WH");
+        return new IntervalShed(parts.readInt(":"), parts.readLong(""));
     }
 
     private static IntervalRange parseRange(String column, String text) {
-        List<String> limits = Splitter.on("..").splitToList(text);
-        checkArgument(limits.size() == 2, "%s='%s' is not START..END", column, text);
-        return new IntervalRange(Integer.parseInt(limits.getFirst()), Integer.parseInt(limits.getLast()));
-    }
-
-    private static String formatHome(OtherHome home) {
-        return String.join(
-                ":",
-                home.treated() ? TREATED_ARM : CONTROL_ARM,
-                formatRange(home.intervals()),
-                Long.toString(home.shedWh()),
-                URLEncoder.encode(home.homeId(), UTF_8),
-                URLEncoder.encode(home.program(), UTF_8));
+        var parts = new ElementParser(column, text, "START..END");
+        return new IntervalRange(parts.readInt(".."), parts.readInt(""));
     }
 
     private static OtherHome parseHome(String text) {
@@ -326,34 +255,66 @@ public final class RowCodec {
                 Long.parseLong(matcher.group(3)));
     }
 
-    private static String formatShare(IntervalShare share) {
-        return share.start() + ".." + share.end() + ":" + share.ownWeight() + "/" + share.totalWeight() + ":"
-                + share.precedence();
-    }
-
     private static IntervalShare parseShare(String text) {
-        Matcher matcher = SHARE_PATTERN.matcher(text);
-        checkArgument(matcher.matches(), "interval_shares='%s' is not START..END:OWN/TOTAL:PRECEDENCE", text);
+        var parts = new ElementParser("interval_shares", text, "START..END:OWN/TOTAL:PRECEDENCE");
         return new IntervalShare(
-                Integer.parseInt(matcher.group(1)),
-                Integer.parseInt(matcher.group(2)),
-                Long.parseLong(matcher.group(3)),
-                Long.parseLong(matcher.group(4)),
-                Integer.parseInt(matcher.group(5)));
+                parts.readInt(".."), parts.readInt(":"), parts.readLong("/"), parts.readLong(":"), parts.readInt(""));
     }
 
     private static CurtailedSpan parseSpan(String text) {
-        Matcher matcher = SPAN_PATTERN.matcher(text);
-        checkArgument(matcher.matches(), "curtailed_spans='%s' is not START..END:SOURCE", text);
+        var parts = new ElementParser("curtailed_spans", text, "START..END:SOURCE");
         return new CurtailedSpan(
-                Integer.parseInt(matcher.group(1)),
-                Integer.parseInt(matcher.group(2)),
-                CurtailedSpan.Source.valueOf(matcher.group(3).toUpperCase(Locale.ROOT)));
+                parts.readInt(".."),
+                parts.readInt(":"),
+                findConstant("curtailed_spans", parts.readRest(), SOURCES_BY_NAME));
     }
 
     private static Set<ResultFlag> parseFlags(String text) {
         Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
-        flags.addAll(parseList(text, name -> ResultFlag.valueOf(name.toUpperCase(Locale.ROOT))));
+        flags.addAll(parseList(text, name -> findConstant("flags", name, FLAGS_BY_NAME)));
         return flags;
+    }
+
+    private static <T> T findConstant(String column, String name, Map<String, T> constantsByName) {
+        T constant = constantsByName.get(name);
+        checkArgument(constant != null, "%s has the unknown value '%s'", column, name);
+        return constant;
+    }
+
+    /** Reads the numbers of one list element from left to right, several times faster than a regular expression. */
+    private static final class ElementParser {
+        private final String column;
+        private final String text;
+        private final String expectedForm;
+        private int position;
+
+        ElementParser(String column, String text, String expectedForm) {
+            this.column = column;
+            this.text = text;
+            this.expectedForm = expectedForm;
+        }
+
+        int readInt(String separator) {
+            long value = readLong(separator);
+            checkForm(value == (int) value);
+            return (int) value;
+        }
+
+        /** @param separator follows the number; empty for the end of the text */
+        long readLong(String separator) {
+            int start = position;
+            int end = separator.isEmpty() ? text.length() : text.indexOf(separator, start);
+            checkForm(end > start);
+            position = end + separator.length();
+            return Long.parseLong(text, start, end, 10);
+        }
+
+        String readRest() {
+            return text.substring(position);
+        }
+
+        private void checkForm(boolean isValid) {
+            checkArgument(isValid, "%s='%s' is not %s", column, text, expectedForm);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.settlement.results;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -15,6 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignedCredit {
     private SignedCredit() {}
+
+    /** Returns false if {@code previous} adds nothing to {@link #listKeptIntervals}. */
+    static boolean hasSignedCredit(@Nullable Participant previous) {
+        return previous != null
+                && previous.treated()
+                && (previous.intervalShares() == null
+                        || Iterables.any(previous.resolveIntervalShares(), IntervalShare::keepsSignedCredit));
+    }
 
     /**
      * Returns the intervals of the window that {@code previous} credits by an earlier method version or that are {@code reported}, that

@@ -11,9 +11,11 @@ public record CurtailedSpan(int startSeconds, int endSeconds, Source source) {
         /** It had finished before the survey, so its rebound is part of the baseline. */
         FINISHED;
 
+        private final String externalName = EnumNames.formatConstant(this);
+
         @Override
         public String toString() {
-            return EnumNames.formatConstant(this);
+            return externalName;
         }
     }
 }

@@ -5,6 +5,7 @@ import static io.gridshed.settlement.verification.PageReadings.MISSING;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,7 +20,7 @@ final class DeviceCredit {
     private final long[] ownWeights;
     private final long[] totalWeights;
     private final long[] handoverMilliwattHours;
-    private List<IntervalRange> longRows = List.of();
+    private final List<IntervalRange> longRows = new ArrayList<>();
     private final RangeSet<Integer> unsettledOffsets = TreeRangeSet.create();
     private Positions positions;
     private int overrunStart;
@@ -52,12 +53,13 @@ final class DeviceCredit {
             Arrays.fill(ownWeights, range.start(), range.end(), 0);
         }
         positions = eventPositions;
-        unsettledOffsets.clear();
-        longRows = rowOffsets.stream()
-                .map(row -> convertOffsets(row.start(), row.end()))
-                .toList();
+        if (!unsettledOffsets.isEmpty()) {
+            unsettledOffsets.clear();
+        }
+        longRows.clear();
         for (IntervalRange row : rowOffsets) {
             IntervalRange range = convertOffsets(row.start(), row.end());
+            longRows.add(range);
             positions = positions.includeRow(range);
             if (participant.excludesPauseRow(row.start(), row.end(), facts)) {
                 Arrays.fill(isExcluded, range.start(), range.end(), true);

@@ -1,10 +1,11 @@
 package io.gridshed.settlement.verification;
 
-import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * Hashes the readings of one row after another.
@@ -15,6 +16,7 @@ import java.util.Arrays;
 final class InputHasher implements ReadingConsumer {
     private static final int RUN_HEADER_LENGTH = 3;
 
+    private final MessageDigest digest = Sha256.createDigest();
     private int[] words = new int[1024];
     private ByteBuffer bytes = ByteBuffer.allocate(0);
     private int wordCount;
@@ -74,7 +76,8 @@ final class InputHasher implements ReadingConsumer {
         readingCount = 0;
         combinedFlags = 0;
         runFlags = -1;
-        return Hashing.sha256().hashBytes(bytes.array(), 0, byteCount).toString();
+        digest.update(bytes.array(), 0, byteCount);
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     private void finishRun() {

@@ -1,7 +1,5 @@
 package io.gridshed.settlement.verification;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.util.List;
 
 /**
@@ -18,13 +16,11 @@ public record IntervalShare(int start, int end, long ownWeight, long totalWeight
     private static final int SIGNED_PRECEDENCE = 9;
 
     public IntervalShare {
-        checkArgument(
-                start < end && ownWeight >= 0 && ownWeight <= totalWeight && totalWeight > 0,
-                "own_weight=%s of total_weight=%s from start=%s to end=%s is not a share",
-                ownWeight,
-                totalWeight,
-                start,
-                end);
+        // Preconditions would box the arguments of every share.
+        if (start >= end || ownWeight < 0 || ownWeight > totalWeight || totalWeight <= 0) {
+            throw new IllegalArgumentException("own_weight=%d of total_weight=%d from start=%d to end=%d is not a share"
+                    .formatted(ownWeight, totalWeight, start, end));
+        }
     }
 
     /** Returns the share that keeps every reading with an interval in {@code range} out of the result. */

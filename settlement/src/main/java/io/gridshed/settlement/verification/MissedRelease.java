@@ -12,10 +12,12 @@ import java.util.List;
 public record MissedRelease(List<IntervalShed> intervalSheds, List<IntervalRange> unsettledIntervals) {
     public static final MissedRelease NONE = new MissedRelease(List.of(), List.of());
 
+    boolean isEmpty() {
+        return intervalSheds.isEmpty() && unsettledIntervals.isEmpty();
+    }
+
     /** Returns the unsettled intervals within a window of {@code windowCount} intervals. */
     public int countUnsettledIntervals(int windowCount) {
-        return unsettledIntervals.stream()
-                .mapToInt(range -> range.countIntervalsWithin(0, windowCount))
-                .sum();
+        return IntervalRange.countIntervalsWithin(unsettledIntervals, 0, windowCount);
     }
 }

@@ -78,6 +78,11 @@ final class PageReadings {
         return false;
     }
 
+    /** Returns false if no device of the present slice has a reading of {@code day}. It counts as no input of the current device. */
+    boolean mayHaveReadings(ReferenceDay day) {
+        return !isLoaded[day.slot()] || blocks[day.slot()] != null;
+    }
+
     /** Stores the energy or {@link #MISSING} for each position of {@code day}; returns false if all are missing. */
     boolean readPositions(ReferenceDay day, long[] values) {
         ReadingBlock block = loadDay(day);

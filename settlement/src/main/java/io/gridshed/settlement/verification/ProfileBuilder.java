@@ -93,7 +93,7 @@ final class ProfileBuilder {
         long peakEnergy = findPeakEnergy();
         List<EligibleDay> days = new ArrayList<>(calendar.selection.latestCount());
         for (ReferenceDay candidate : calendar.candidateDays) {
-            EligibleDay day = readEligibleDay(candidate);
+            EligibleDay day = readings.mayHaveReadings(candidate) ? readEligibleDay(candidate) : null;
             if (day == null
                     || (peakEnergy != MISSING
                             && 4 * day.rankingEnergy < peakEnergy * calendar.positions.countWindowIntervals())) {

@@ -42,7 +42,7 @@ public record ResultRow(
     public ResultRow {
         // The iteration order is part of the row's hash.
         flags = Sets.immutableEnumSet(flags);
-        missedRelease = MissedRelease.NONE.equals(missedRelease) ? null : missedRelease;
+        missedRelease = missedRelease == null || missedRelease.isEmpty() ? null : missedRelease;
     }
 
     public MissedRelease resolveMissedRelease() {
@@ -51,10 +51,11 @@ public record ResultRow(
 
     /** Returns the part of {@code shedWh} that belongs to the row's own home and program. */
     public long computeOwnShedWh() {
-        return shedWh
-                - participant.resolveOtherHomes().stream()
-                        .mapToLong(OtherHome::shedWh)
-                        .sum();
+        long ownShedWh = shedWh;
+        for (OtherHome home : participant.resolveOtherHomes()) {
+            ownShedWh -= home.shedWh();
+        }
+        return ownShedWh;
     }
 
     /** Returns a new map that divides {@code shedWh} among the homes in which the device was treated. */
@@ -71,9 +72,7 @@ public record ResultRow(
         int windowCount = parameters.countWindowIntervals();
         return windowCount
                 - resolveMissedRelease().countUnsettledIntervals(windowCount)
-                - participant.excludedIntervals().stream()
-                        .mapToInt(range -> range.countIntervalsWithin(0, windowCount))
-                        .sum();
+                - IntervalRange.countIntervalsWithin(participant.excludedIntervals(), 0, windowCount);
     }
 
     /** Returns the expected intervals that have a usable reading and a baseline. */
