@@ -329,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An amend skipped the guards of the return, or slowed it](amend-skips-return-guard.md)
 - [An amend that repeated the start needed a confirmation](amend-repeats-start.md)
 - [An amend to another region skipped the confirmation of return limits](moved-event-skips-return-guard.md)
+- [An amend's review omitted changes, and quoted the capacity for the old end](review-of-an-amend-omits-changes.md)
 - [An amend's time after midnight was taken for today](amended-time-after-midnight.md)
 - [An amendment of the present step to zero returned all load at once](openadr-zero-skips-restore-window.md)
 - [An approval raised another step than the one that was shown](approval-changes-another-step.md)
@@ -519,6 +520,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The capacity guard refused a postponement into the devices' rest](openadr-guard-refuses-postponement-into-rest.md)
 - [The center's audit log lacked the reason of a region's action](audit-lacks-regional-reason.md)
 - [The console acknowledged a medical list in green, and did not name most lines that protect nobody](medical-list-green-with-unprotected-lines.md)
+- [The console and the CLI stated what they did not know](console-states-the-unknown.md)
 - [The console called a pending medical list acknowledged](console-acknowledges-pending-import.md)
 - [The console dispatched other regions and times than it confirmed](console-dispatch-differs-from-confirmation.md)
 - [The console kept old notices, hid earnings, and gave a home's shed to each device](console-stale-records.md)

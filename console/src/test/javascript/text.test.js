@@ -30,7 +30,7 @@ for (const [message, expected] of /** @type {const} */ ([
   ["No enrolled device has scope.feeders=[f1, f2]", "No enrolled device has feeders f1, f2"],
   [
     "target_mw=9.000 is more than 2.0 times the capacity of 1.500 MW.",
-    "The target of 9 MW is more than 2.0 times the capacity at the start, 1.500 MW.",
+    "The target of 9 MW is more than 2.0 times the capacity of 1.500 MW.",
   ],
   ["target_mw=1.0E-4 is too low", "The target of 0.0001 MW is too low"],
   ["precool_s needs a start", "The pre-cooling needs a start"],

@@ -139,3 +139,12 @@ test("reports no confirmed release for a region that has lost the event", () => 
 
   assert.equal(detail, "No record of it in south.");
 });
+
+test("a cancel names the end of the last unconfirmed lease", () => {
+  const leaseEnd = new Date(NOW_MILLIS + 660_000).toISOString();
+  const liveEvent = createLiveEvent(changeSouth({ unconfirmed_lease_end: leaseEnd }), "cancelled");
+  liveEvent.status.assigned_count = 10;
+  liveEvent.status.event.hard_end = new Date(NOW_MILLIS + 30_000).toISOString();
+
+  assert.match(assessEvent(liveEvent, false, NOW_MILLIS).detail, /^Connected .* 30 s, and the others within 11 min/);
+});

@@ -77,6 +77,10 @@ public final class EventTable {
         return version.isVersion5();
     }
 
+    boolean isAtLeastVersion7() {
+        return version.isAtLeastVersion7();
+    }
+
     long getNextEventNumber() {
         return events.getLastNumber() + 1;
     }

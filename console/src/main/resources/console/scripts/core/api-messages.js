@@ -75,26 +75,22 @@ export function localizeMessage(message, timeZone) {
   if (/, line \d+: |pass --mapping/.test(message)) {
     return localizeFileMessage(message);
   }
-  return (
-    message
-      .replace(/ (To proceed, send|Repeat the request with) .*/, "")
-      .replace(/ \(--[a-z-]+\)/g, "")
-      .replace(/step's start=/, "step's start, ")
-      .replace(/at most one of immediate and ramp_s/, "a ramp or the override, and not both")
-      .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
-        !timeZone || Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
-      )
-      .replace(/^scope: scope\.(\w+) must have (\d+ to \d+) elements.*/, "Enter $2 $1, or leave the field blank")
-      .replace(/^Cancelled event_ids=\[(.*)\]$/, (_, ids) => (ids ? `Cancelled: ${ids}.` : "No event was running."))
-      // A preview shows the capacity for the whole event, and the guard compares with another figure.
-      .replace(/ times the capacity of /, " times the capacity at the start, ")
-      .replace(QUANTITY_PATTERN, (_, field, value) => describeQuantity(field, value))
-      .replace(/\b([a-z_.]+)(?:=|: (?=\[))(?:\[(.*?)\])?/g, (match, field, list = "") =>
-        FIELD_LABELS.has(field) ? `${FIELD_LABELS.get(field)} ${list}` : match,
-      )
-      .replace(/(?<=^| )([a-z]+(?:_[a-z]+)*)(?:=(?:\[(.*?)\])?|(?<=_id): )/g, (_, field, list = "") => {
-        return `${field.replace(/_id(s?)$/, " ID$1").replaceAll("_", " ")} ${list}`;
-      })
-      .replace(/(?<=^|\. )[a-z]/g, (letter) => letter.toUpperCase())
-  );
+  return message
+    .replace(/ (To proceed, send|Repeat the request with) .*/, "")
+    .replace(/ \(--[a-z-]+\)/g, "")
+    .replace(/step's start=/, "step's start, ")
+    .replace(/at most one of immediate and ramp_s/, "a ramp or the override, and not both")
+    .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
+      !timeZone || Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
+    )
+    .replace(/^scope: scope\.(\w+) must have (\d+ to \d+) elements.*/, "Enter $2 $1, or leave the field blank")
+    .replace(/^Cancelled event_ids=\[(.*)\]$/, (_, ids) => (ids ? `Cancelled: ${ids}.` : "No event was running."))
+    .replace(QUANTITY_PATTERN, (_, field, value) => describeQuantity(field, value))
+    .replace(/\b([a-z_.]+)(?:=|: (?=\[))(?:\[(.*?)\])?/g, (match, field, list = "") =>
+      FIELD_LABELS.has(field) ? `${FIELD_LABELS.get(field)} ${list}` : match,
+    )
+    .replace(/(?<=^| )([a-z]+(?:_[a-z]+)*)(?:=(?:\[(.*?)\])?|(?<=_id): )/g, (_, field, list = "") => {
+      return `${field.replace(/_id(s?)$/, " ID$1").replaceAll("_", " ")} ${list}`;
+    })
+    .replace(/(?<=^|\. )[a-z]/g, (letter) => letter.toUpperCase());
 }

@@ -14,10 +14,10 @@ import {
   sumValues,
 } from "../core/format.js";
 import { formatRegions, listCellShares } from "../model/cells.js";
-import { findPeakMw, listRemainingSteps } from "../model/event-steps.js";
+import { findPeakMw, listRemainingSteps, listRemovedSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderProperties } from "../views/components.js";
-import { listShapeRows } from "../views/event-shape.js";
+import { compareTerms } from "../views/event-shape.js";
 import { renderSteps } from "../views/event-steps.js";
 import { renderEventTimes } from "./event-times.js";
 
@@ -120,11 +120,7 @@ export function renderAmendSummary(context, preview, present, status) {
         formatTarget(findPeakMw(event, nowMillis)),
         `now ${formatTarget(findPeakMw(present, nowMillis))}`,
       ],
-      [
-        "Capacity",
-        `${formatQuantity(preview.capacity_mw)} MW`,
-        preview.is_capacity_planned ? "until the present end" : "for the rest of the event",
-      ],
+      ["Capacity", `${formatQuantity(preview.capacity_mw)} MW`, "for the rest of the event"],
       [
         "Homes",
         formatEstimate(preview.home_count, 2),
@@ -232,22 +228,22 @@ function renderShortfall(shortfallMw) {
  * @param {Api.EventSummary} [present]
  */
 function renderTerms(context, event, present = event) {
-  /** @type {(summary: Api.EventSummary) => [string, string][]} */
-  const listRows = (summary) => [
-    ["Scope", formatScope(summary, Infinity)],
-    ["Priority", String(summary.priority)],
-    ...listShapeRows(summary).map(([label, value, text]) => /** @type {[string, string]} */ ([label, value ?? text])),
-  ];
-  const presentValues = new Map(listRows(present));
+  const nowMillis = context.getNowMillis();
+  const timeZone = context.getEventTimeZone(event);
+  const removedSteps = listRemovedSteps(present, event, nowMillis);
   return html.div(
     { class: "event-terms" },
     renderProperties(
-      listRows(event).map(([label, value]) => [
+      compareTerms(event, present).map(([label, value, presentValue]) => [
         label,
-        [value, value !== presentValues.get(label) && html.small(` now ${presentValues.get(label)}`)],
+        [value, presentValue !== undefined && html.small(` now ${presentValue}`)],
       ]),
     ),
-    event.steps &&
-      renderSteps(listRemainingSteps(event.steps, context.getNowMillis()), context.getEventTimeZone(event)),
+    event.steps && renderSteps(listRemainingSteps(event.steps, nowMillis), timeZone),
+    removedSteps.length > 0 &&
+      renderCallout(
+        "warning",
+        `These steps are removed or changed: ${removedSteps.map((step) => `${formatTarget(step.target_mw)} from ${timeZone.formatDateTime(step.start)}`).join("; ")}.`,
+      ),
   );
 }

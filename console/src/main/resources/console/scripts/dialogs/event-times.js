@@ -13,7 +13,7 @@ import { renderCallout, renderTable } from "../views/components.js";
  * @param {Context} context
  * @param {string[]} regions
  * @param {{ start: string, end: string, hard_end: string, ramp_in_s: number, earliest_command: string }} times
- * @param {{ start: string, end: string }} [presentTimes] those that an amendment replaces
+ * @param {{ start: string, end: string, hard_end: string }} [presentTimes] those that an amendment replaces
  */
 export function renderEventTimes(context, regions, times, presentTimes = times) {
   const zones = [...Map.groupBy(regions, (region) => context.getTimeZone(region).id)].map(([id, names]) => ({
@@ -23,11 +23,11 @@ export function renderEventTimes(context, regions, times, presentTimes = times) 
   const nowMillis = context.getNowMillis();
   const isScheduled = Date.parse(times.start) > nowMillis + CLOCK_TOLERANCE_MILLIS;
   const beginMillis = Date.parse(times.earliest_command);
-  /** @type {(key: "start" | "end") => (zone: (typeof zones)[number]) => import("../core/dom.js").Child} */
+  /** @type {(key: "start" | "end" | "hard_end") => (zone: (typeof zones)[number]) => import("../core/dom.js").Child} */
   const renderTime =
     (key) =>
     ({ timeZone }) => [
-      timeZone.formatDateTime(times[key]),
+      key === "hard_end" ? html.strong(timeZone.formatDateTime(times[key])) : timeZone.formatDateTime(times[key]),
       presentTimes[key] !== times[key] && html.small(`now ${timeZone.formatDateTime(presentTimes[key])}`),
     ];
   const table = renderTable("Times", zones, [
@@ -38,7 +38,7 @@ export function renderEventTimes(context, regions, times, presentTimes = times) 
     ],
     ["Start", renderTime("start")],
     ["End", renderTime("end")],
-    ["Hard end", (zone) => html.strong(zone.timeZone.formatDateTime(times.hard_end))],
+    ["Hard end", renderTime("hard_end")],
   ]);
   const rampIn = `The ramp-in of ${formatDuration(times.ramp_in_s * 1000)}`;
   return [

@@ -82,3 +82,22 @@ export function findTargetStep({ steps }, nowMillis) {
 export function findPeakMw({ steps, target_mw: targetMw }, nowMillis) {
   return steps ? Math.max(0, ...listRemainingSteps(steps, nowMillis).map((step) => step.target_mw)) : targetMw;
 }
+
+/**
+ * Returns the remaining steps of `present` that `amended` lacks. A step that only moves with the start is not among them.
+ *
+ * @param {Schedule} present
+ * @param {Schedule} amended
+ * @param {number} nowMillis
+ */
+export function listRemovedSteps(present, amended, nowMillis) {
+  const shiftMillis = Date.parse(amended.start) - Date.parse(present.start);
+  const amendedSteps = amended.steps ?? [{ start: amended.start, target_mw: amended.target_mw }];
+  return listRemainingSteps(present.steps ?? [], nowMillis).filter(
+    (step) =>
+      !amendedSteps.some(
+        ({ start, target_mw: targetMw }) =>
+          targetMw === step.target_mw && [0, shiftMillis].includes(Date.parse(start) - Date.parse(step.start)),
+      ),
+  );
+}

@@ -81,10 +81,7 @@ export function assessEvent({ status: regionalStatus, history }, isStale, nowMil
   }
   const mayHaveDevices = status.assigned_count + status.unreachable_regions.length > 0;
   if ((event.state === "cancelled" && state.tone === "warning" && mayHaveDevices) || event.state === "restoring") {
-    return {
-      ...state,
-      detail: `Every device returns within ${formatDuration(Date.parse(event.hard_end) - nowMillis)}.`,
-    };
+    return { ...state, detail: describeReturn(status, nowMillis) };
   }
   switch (event.state) {
     case "scheduled":
@@ -98,7 +95,7 @@ export function assessEvent({ status: regionalStatus, history }, isStale, nowMil
     case "active":
       return markAlarms(findMissingData(liveEvent, nowMillis) ?? compareWithTarget(status, nowMillis), status);
     default:
-      return assessFinishedEvent(status);
+      return assessFinishedEvent(status, nowMillis);
   }
 }
 
@@ -258,9 +255,10 @@ function explainShortfall(status) {
 
 /**
  * @param {Api.EventStatus} status
+ * @param {number} nowMillis
  * @returns {Verdict}
  */
-function assessFinishedEvent(status) {
+function assessFinishedEvent(status, nowMillis) {
   const headline = status.event.state === "ended" ? "Ended" : "Cancelled";
   if (status.unreachable_regions.length > 0) {
     return {
@@ -277,11 +275,43 @@ function assessFinishedEvent(status) {
     return { tone: "warning", headline, isFinished: true, detail: `No record of it in ${lostRegions.join(", ")}.` };
   }
   const openCount = sumValues(status.regions, (region) => region.assigned_count + region.unconfirmed_release_count);
+  const leaseMillis = findLeaseEndMillis(status) - nowMillis;
+  const leaseText = leaseMillis > 0 ? ` Their leases end within ${formatDuration(leaseMillis)}.` : "";
   return {
     tone: "neutral",
     headline,
     isFinished: true,
     detail:
-      openCount > 0 ? `${formatCount(openCount, "device")} yet to confirm the release.` : "No release is outstanding.",
+      openCount > 0
+        ? `${formatCount(openCount, "device")} yet to confirm the release.${leaseText}`
+        : "No release is outstanding.",
   };
+}
+
+/**
+ * A device that has missed a cancel keeps its lease beyond the hard end.
+ *
+ * @param {Api.EventStatus} status
+ * @param {number} nowMillis
+ */
+function describeReturn(status, nowMillis) {
+  const hardEndMillis = Date.parse(status.event.hard_end);
+  const leaseEndMillis = findLeaseEndMillis(status);
+  const duration = formatDuration(hardEndMillis - nowMillis);
+  if (status.event.state === "cancelled" && status.unreachable_regions.length > 0) {
+    const regions = formatRegions(status.unreachable_regions, status.unreachable_cells);
+    return `Connected devices return within ${duration}. No answer from ${regions}.`;
+  }
+  return leaseEndMillis > hardEndMillis
+    ? `Connected devices return within ${duration}, and the others within ${formatDuration(leaseEndMillis - nowMillis)}.`
+    : `Every device returns within ${duration}.`;
+}
+
+/**
+ * Returns 0 if every device has confirmed.
+ *
+ * @param {Api.EventStatus} status
+ */
+function findLeaseEndMillis({ regions }) {
+  return Math.max(0, ...regions.map(({ unconfirmed_lease_end: end }) => (end ? Date.parse(end) : 0)));
 }

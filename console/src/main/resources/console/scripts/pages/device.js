@@ -109,8 +109,9 @@ function renderLiveState(context, device, live) {
     ["Sequence number", `epoch ${live.epoch}, index ${live.index}`],
     [
       "Last heard",
-      lastHeard &&
-        `${timeZone.formatDateTime(lastHeard)} · ${formatDuration(context.getNowMillis() - Date.parse(lastHeard))} ago`,
+      lastHeard
+        ? `${timeZone.formatDateTime(lastHeard)} · ${formatDuration(context.getNowMillis() - Date.parse(lastHeard))} ago`
+        : "Unknown: not since its region's nodes started",
     ],
     ["Last reported power", live.power_kw !== undefined && `${formatNumber(live.power_kw, 3)} kW`],
     ["Opted out at the device", live.is_opted_out_locally ? "Yes" : "No"],

@@ -3,7 +3,7 @@
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatDuration, formatNumber, formatQuantity } from "../core/format.js";
-import { listCellShares, listCellStatuses } from "../model/cells.js";
+import { formatRegions, listCellShares, listCellStatuses } from "../model/cells.js";
 import {
   renderBadge,
   renderButton,
@@ -78,7 +78,9 @@ export function createEventPage(context, parameters) {
  * @param {Context} context
  * @param {Api.EventStatus} status
  */
-function renderOutlook(context, { event, plan, regions: statuses, load_return: loadReturn }) {
+function renderOutlook(context, status) {
+  const { event, plan, regions: statuses, load_return: loadReturn } = status;
+  const missingRegions = formatRegions(status.unreachable_regions, status.unreachable_cells);
   const regions = listCellStatuses(statuses);
   const timeZone = context.getEventTimeZone(event);
   if (plan) {
@@ -87,7 +89,7 @@ function renderOutlook(context, { event, plan, regions: statuses, load_return: l
       ["Plan", html.small(summary)],
       [
         renderPlanChart(plan, timeZone, event.load_shape?.max_rebound_mw),
-        renderLoadReturn(loadReturn, event.load_shape),
+        renderLoadReturn(loadReturn, event.load_shape, false, missingRegions),
       ],
     );
   }
@@ -101,7 +103,7 @@ function renderOutlook(context, { event, plan, regions: statuses, load_return: l
           ? event.load_shape?.max_rebound_mw
           : undefined,
       ),
-      renderLoadReturn(loadReturn, event.load_shape, true),
+      renderLoadReturn(loadReturn, event.load_shape, true, missingRegions),
     ])
   );
 }

@@ -72,7 +72,7 @@ export function createHomePage(context, parameters) {
                   "Exemptions and opt-outs",
                   renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
                 ),
-              earnings && renderEarnings(context, earnings, devices),
+              earnings && renderEarnings(context, earnings, devices, exemptions),
               renderPanel("Commands, newest first", renderHistory(context, devices)),
             ]),
           ),

@@ -1,5 +1,6 @@
 /** @file A home's approved payments, each with its explanation. */
 
+import { explainAbsence } from "../model/absence.js";
 import { renderLink, renderPanel, renderResource, renderTable } from "./components.js";
 
 /** @import { Context } from "../core/context.js" */
@@ -16,8 +17,9 @@ function formatCents(cents) {
  * @param {Context} context
  * @param {Resource<Api.HomeEarnings>} earnings
  * @param {Api.DeviceDetails[]} devices the home's
+ * @param {Api.Exemption[]} [exemptions] the home's
  */
-export function renderEarnings(context, earnings, devices) {
+export function renderEarnings(context, earnings, devices, exemptions = []) {
   const timeZone = devices[0] ? context.getTimeZone(devices[0].region) : context.timeZone;
   return renderResource(earnings, ({ total_cents: totalCents, lines, newest_run_approved_at: approvedAt }) =>
     renderPanel(
@@ -40,28 +42,10 @@ export function renderEarnings(context, earnings, devices) {
         approvedAt
           ? [
               `The runs approved up to ${timeZone.formatDateTime(approvedAt)} pay this home nothing.`,
-              ...devices.flatMap(explainAbsence),
+              ...explainAbsence(devices, exemptions, approvedAt, timeZone),
             ].join(" ")
           : "No payment run has been approved yet.",
       ),
     ),
   );
-}
-
-/**
- * Returns what keeps events from selecting the device now.
- *
- * @param {Api.DeviceDetails} device
- */
-function explainAbsence({ device_id: deviceId, live }) {
-  if (!live) {
-    return [];
-  }
-  const kinds = live.exemptions?.map((exemption) => exemption.kind) ?? [];
-  const causes = [
-    kinds.includes("exemption") && "is exempt",
-    (kinds.includes("opt_out") || live.is_opted_out_locally) && "is opted out",
-    live.is_disqualified && "has a disqualified meter",
-  ].filter(Boolean);
-  return causes.length > 0 ? `Device ${deviceId} ${causes.join(", and ")}.` : [];
 }

@@ -2,6 +2,7 @@
 
 import { html, svg } from "../core/dom.js";
 import { formatNumber } from "../core/format.js";
+import { formatRegions } from "../model/cells.js";
 import { createEventSeries } from "../model/event-series.js";
 import { Chart, renderLegend } from "./chart.js";
 import { renderNote } from "./components.js";
@@ -22,7 +23,12 @@ export function renderEventChart(context, liveEvent) {
   const samples = createEventSeries(liveEvent);
   const [first, last] = [samples[0], samples.at(-1)];
   if (!first || !last) {
-    return renderNote("No round has run.");
+    const { unreachable_regions: regions, unreachable_cells: cells } = liveEvent.status;
+    return renderNote(
+      regions.length > 0
+        ? `The rounds are unknown: no answer from ${formatRegions(regions, cells)}.`
+        : "No round has run.",
+    );
   }
   const isActive = event.state === "active";
   const nowMillis = Math.max(last.timeMillis, isActive ? context.getNowMillis() : 0);

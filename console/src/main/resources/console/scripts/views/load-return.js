@@ -7,8 +7,9 @@ import { renderCallout, renderProperties } from "./components.js";
  * @param {Api.LoadReturn | undefined} loadReturn
  * @param {Api.LoadShape | undefined} shape
  * @param {boolean} [hasStopped] whether a measurement may have raised the planned peak
+ * @param {string} [missingRegions] those that have not answered
  */
-export function renderLoadReturn(loadReturn, shape, hasStopped = false) {
+export function renderLoadReturn(loadReturn, shape, hasStopped = false, missingRegions = "") {
   if (!loadReturn) {
     return undefined;
   }
@@ -31,6 +32,7 @@ export function renderLoadReturn(loadReturn, shape, hasStopped = false) {
       ],
       ["Planned return per minute", formatPower(loadReturn.ramp_mw_per_minute, shape?.max_ramp_mw_per_minute)],
     ]),
+    missingRegions && renderCallout("warning", `These figures are partial: no answer from ${missingRegions}.`),
     excesses
       .filter(([, excessMw]) => excessMw > 0)
       .map(([limit, excessMw]) => renderCallout("warning", `The return exceeds ${limit} by ${formatPower(excessMw)}.`)),

@@ -133,18 +133,7 @@ record EventPlanner(
                 ? event.controllerState().getPlan().toBuilder()
                         .setReturnForecast(event.controllerState().getReturnForecast())
                         .build()
-                : planRemainder(new Progress(
-                        round.getControllerState().getTracesList(),
-                        event.assignedDevices(),
-                        inputs.getIndex()::getRotationMillis,
-                        CommandedLoad.computeLimitWatts(event, nowMillis, settings),
-                        inputs.sumRotatedWatts(nowMillis),
-                        burstFraction,
-                        Math.max(
-                                RotationSchedule.DEFAULT_WINDOW_FRACTION,
-                                event.controllerState().getPlan().getRotationWindowFraction()),
-                        wasSustainable(event),
-                        measurement));
+                : planRemainder(createProgress(event, inputs, round, wasSustainable(event)));
         EventPlan.Builder merged = plan.toBuilder();
         laterPlan.ifPresent(later -> PlanMerger.addLaterPlan(merged, later));
         setPlan(round, merged.build());
@@ -152,7 +141,29 @@ record EventPlanner(
                 RotationSchedule.scaleWindowFraction(plan.getRotationWindowFraction(), burstFraction));
     }
 
-    /** Returns the share of the devices that {@code round} adds or, if larger, the share of the target that is too new to have settled. */
+    /** Returns the plan that the next round of {@code event} would have if {@code spec} were its amendment. */
+EventPlan previewPlan(CellEvent event, RoundInputs inputs) {
+    RoundEntry.Builder round = RoundEntry.newBuilder()
+        .setControllerState(inputs.learnedState())
+        .setAddedDevices(Bitmaps.encodeBitmap(new RoaringBitmap()))
+        .setMeasurement(event.rounds().getLast().measurement());
+    return planRemainder(createProgress(event, inputs, round, /* wasSustainable= */ false));
+}
+
+private Progress createProgress(CellEvent event, RoundInputs inputs, RoundEntry.Builder round, boolean wasSustainable) {
+    return new Progress(
+        round.getControllerState().getTracesList(),
+        event.assignedDevices(),
+        inputs.getIndex()::getRotationMillis,
+        CommandedLoad.computeLimitWatts(event, nowMillis, settings),
+        inputs.sumRotatedWatts(nowMillis),
+        computeBurstFraction(event, round),
+        Math.max(RotationSchedule.DEFAULT_WINDOW_FRACTION, event.controllerState().getPlan().getRotationWindowFraction()),
+        wasSustainable,
+        round.getMeasurement());
+}
+
+/** Returns the share of the devices that {@code round} adds or, if larger, the share of the target that is too new to have settled. */
     private double computeBurstFraction(CellEvent event, RoundEntry.Builder round) {
         long settledMillis = nowMillis - ApplianceTimes.getResponseTimeoutMillis(settings);
         double settledWatts = event.rounds().reversed().stream()

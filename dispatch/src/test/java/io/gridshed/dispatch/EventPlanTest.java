@@ -39,6 +39,25 @@ class EventPlanTest {
         region.advanceRound(DEVICE_COUNT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-35", "120"})
+    void previewsTheCapacityOfARunningEventForAnotherEnd(int extensionMinutes) {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(20 * MINUTE_MILLIS));
+        EventSpec.Builder spec = region.createSpec("E1", 5, 50);
+        region.dispatchEvent(spec);
+        runRounds(30);
+        double presentWatts = getEvent().controllerState().getPlan().getSustainedCapacityWatts();
+        spec.setEndMillis(spec.getEndMillis() + extensionMinutes * MINUTE_MILLIS);
+
+        double previewedWatts = region.quoteCapacity(spec.clone().setIsEndPreview(true)).getPlan().getSustainedCapacityWatts();
+        region.dispatchEvent(spec.setRevision(2));
+
+        assertThat(previewedWatts)
+                .isCloseTo(getEvent().controllerState().getPlan().getSustainedCapacityWatts(), withinPercentage(3))
+                .isNotCloseTo(presentWatts, withinPercentage(30));
+    }
+
+
     @Test
     void predictsTheSameExhaustionInThePreviewAndTheStatus() {
         putProgram(Program.newBuilder().setMaxEventDurationMillis(20 * MINUTE_MILLIS));

@@ -1,5 +1,7 @@
 package io.gridshed.center.events;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.common.collect.Maps;
 import io.gridshed.cellstate.EventSteps;
 import io.gridshed.center.log.CenterReplica;
@@ -61,7 +63,7 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
                     .flatMap(remainder ->
                             quoter.quoteCapacity(remainder, AmendedReturns.listRegions(current, amend.toBuilder())));
         } else {
-            capacity = findPlannedCapacity(status, peakMw);
+            capacity = findPlannedMw(current, amended, status).map(megawatts -> createPlannedCapacity(status, megawatts, peakMw));
         }
         return new AmendPreview(
                 EventViews.summarizeEvent(clearEarlierHardEnds(amended, status), replica.getCellMap(), nowMillis),
@@ -102,20 +104,26 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
     }
 
     /** A quote would lack the load that the event itself sheds. */
-    private static Optional<Capacity> findPlannedCapacity(EventStatus status, double peakMw) {
+    private Optional<Double> findPlannedMw(EventRecord current, EventRecord amended, EventStatus status) {
+        Set<String> cells = status.listCellStatuses().stream().filter(cell -> cell.plan() != null).map(RegionEventStatus::getCellName).collect(Collectors.toSet());
+        return Optional.ofNullable(status.plan()).flatMap(plan -> {
+            if (amended.getEndMillis() == current.getEndMillis()) {
+                return Optional.of(plan.capacityMw());
+            }
+            // A cell of release 0.3.0 would quote the request as a new event.
+            return replica.isAtLeastVersion7() ? quoter.previewEndCapacityMw(current.getEventId(), amended.getEndMillis(), cells) : Optional.empty();
+        });
+    }
+
+    private static Capacity createPlannedCapacity(EventStatus status, double capacityMw, double peakMw) {
         double presentMw = status.event().targetMw();
         long homeCount = status.regions().stream()
                 .mapToLong(RegionEventStatus::assignedHomeCount)
                 .sum();
-        return Optional.ofNullable(status.plan()).map(plan -> {
-            double factor = Math.min(peakMw, plan.capacityMw()) / Math.min(presentMw, plan.capacityMw());
-            boolean isScalable = status.event().state() == EventState.ACTIVE && Double.isFinite(factor);
-            return new Capacity(
-                    plan.capacityMw(),
-                    isScalable ? Long.valueOf(Math.round(homeCount * factor)) : null,
-                    /* isPlanned= */ true);
-        });
-    }
+double factor = Math.min(peakMw, capacityMw) / Math.min(presentMw, capacityMw);
+boolean isScalable = status.event().state() == EventState.ACTIVE && Double.isFinite(factor);
+return new Capacity(capacityMw, isScalable ? Long.valueOf(Math.round(homeCount * factor)) : null, /* isPlanned= */ true);
+}
 
     private List<String> listUnreachableCells(EventStatus status) {
         return replica.getCellMap().listNamedCells(status.unreachableRegions(), status.unreachableCells());

@@ -155,6 +155,17 @@ class ApprovalTest {
         assertThat(readRegionalTargetMw("changed")).isEqualTo(2);
     }
 
+    @Test
+    void withdrawsAHeldAmendForANewerOne() throws IOException {
+        cluster.runForJson(formatCreation("twice", 5));
+        String olderId = holdRequest("event amend twice --confirm --target-mw 11");
+        String newerId = holdRequest("event amend twice --confirm --target-mw 12");
+
+        assertThat(cluster.runCli("event approve", olderId, "--token-file", approverToken).out()).contains("refused", newerId);
+        cluster.runForJson("event approve", newerId, "--token-file", approverToken);
+        assertThat(readRegionalTargetMw("twice")).isEqualTo(12);
+    }
+
     /** Leaves out refused requests. */
     private List<String> listAuditActions(String searchText) throws IOException {
         return cluster.runForJson("audit list --search", searchText).findParents("action").stream()

@@ -171,7 +171,7 @@ class ConsoleRecordsTest extends ConsoleFixture {
                 "**/v1/devices/" + exempt.deviceId(),
                 device -> device.withObject("/live").put("is_disqualified", true));
         tab.openPage("home?home=" + exempt.homeId());
-        tab.awaitText("main", "pay this home nothing", "is exempt, and has a disqualified meter");
+        tab.awaitText("main", "pay this home nothing", "out of events since", "now has a disqualified meter");
         tab.saveScreenshot("earnings-none");
         tab.clickLink(exempt.deviceId());
         tab.awaitText("main", "Its meter is disqualified");

@@ -216,7 +216,7 @@ class ConsoleStateTest {
         tab.fillField("Target (MW)", "900");
         tab.fillField("Feeders", cluster.center.getDevice(deviceId).feeder());
         tab.clickButton("Preview");
-        tab.awaitText("main", "so the event cannot be created: south", "times the capacity at the start");
+        tab.awaitText("main", "so the event cannot be created: south", "times the capacity of");
 
         tab.editResponses("**/v1/event-previews", preview -> {
             preview.put("capacity_mw", 0).putArray("regions");
@@ -577,7 +577,7 @@ class ConsoleStateTest {
         cluster.center.cancelEvent(createKey(), "ramp", new CancelRequest(7200L, null));
         tab.awaitText("main", "Curtailed, in a cancel ramp");
         tab.clickLink("Peak ramp");
-        tab.awaitText(".verdict", "Cancel ramp", "Every device returns within");
+        tab.awaitText(".verdict", "Cancel ramp", " within ");
         tab.clickLink("Events");
         tab.awaitText("tr:has-text('Peak ramp')", "Cancel ramp");
 

@@ -1,5 +1,6 @@
 package io.gridshed.client.operator;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param optedOutCount selected devices that have since opted out
  * @param unconfirmedReleaseCount released devices that have yet to confirm the release, and whose lease may not have expired
  * @param unobservedCount assigned devices and unconfirmed releases whose state is unknown, because both nodes that observe them are down
+ * @param unconfirmedLeaseEnd once the event has stopped, until when a device that has not confirmed that can stay curtailed; absent if there is none
  * @param plan absent unless the event runs and its shed is known
  * @param rebound the measurements since the last round
  * @param cell present in the elements of {@code cells}
@@ -65,7 +67,7 @@ public record RegionEventStatus(
         long curtailedCount,
         long optedOutCount,
         long unconfirmedReleaseCount,
-        long unobservedCount,
+        long unobservedCount, @Nullable Instant unconfirmedLeaseEnd,
         @Nullable Plan plan,
         @Nullable LoadReturn loadReturn,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<ReboundMeasurement> rebound,
@@ -110,8 +112,7 @@ public record RegionEventStatus(
                 curtailedCount,
                 optedOutCount,
                 unconfirmedReleaseCount,
-                unobservedCount,
-                plan,
+                unobservedCount, unconfirmedLeaseEnd, plan,
                 loadReturn,
                 rebound,
                 rounds,

@@ -1,5 +1,6 @@
 package io.gridshed.server.registry;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -173,7 +174,7 @@ public final class CellSums {
                 sumCounts(cells, RegionEventStatus::curtailedCount),
                 sumCounts(cells, RegionEventStatus::optedOutCount),
                 sumCounts(cells, RegionEventStatus::unconfirmedReleaseCount),
-                sumCounts(cells, RegionEventStatus::unobservedCount),
+                sumCounts(cells, RegionEventStatus::unobservedCount), cells.stream().flatMap(cell -> Stream.ofNullable(cell.unconfirmedLeaseEnd())).max(Instant::compareTo).orElse(null),
                 plans.isEmpty() || plans.size() < planned.size() ? null : PlanViews.sumPlans(plans),
                 ReturnViews.sumReturns(complete.stream()
                         .flatMap(cell -> Stream.ofNullable(cell.loadReturn()))

@@ -92,7 +92,7 @@ public final class RegionViews {
                 status.getCurtailedCount(),
                 status.getOptedOutCount(),
                 status.getUnconfirmedReleaseCount(),
-                status.getUnobservedCount(),
+                status.getUnobservedCount(), toInstant(status.getUnconfirmedLeaseEndMillis()),
                 // A plan that starts from an unknown shed is no better known.
                 status.hasPlan() && measurement.hasShedWatts()
                         ? PlanViews.describePlan(status.getPlan(), status.getRegionTimeMillis())
