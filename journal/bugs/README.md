@@ -80,6 +80,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A disk with slow fsyncs throttled readings to a few kB/s](slow-fsync-throttles-readings.md)
 - [A dispatch from "now" was cut once the previous interval of 0 had elapsed](dispatch-after-elapsed-zero-cut.md)
 - [A dispatcher approved her own request with her local token](local-token-approves-own-request.md)
+- [A displaced event gets a share of an interval that its device spent under another](late-confirmation-shares-next-interval.md)
 - [A drill calls production's webhooks](drill-calls-production-webhooks.md)
 - [A failed write of the term was neither logged nor fatal](failed-term-write.md)
 - [A far-future end refused a medical list](far-future-exemption-end.md)

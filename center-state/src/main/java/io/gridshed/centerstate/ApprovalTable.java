@@ -87,15 +87,18 @@ public final class ApprovalTable {
                     held -> held.getOverrideReason().isEmpty()
                             && held.getEventId().equals(outcome.getEvents(0).getEventId()),
                     "The event was amended or created before the request was approved. Check it, and request the change again.",
-                    createAuditRecord(request.getPrincipal(), WITHDRAWAL_ACTION, nowMillis)); }
-HeldRequest newest = requests.get(outcome.getApprovalId());
-if (newest != null && request.hasAmendEvent() && events.isAtLeastVersion7()) {
-closeRequests(
-  held -> held.getOverrideReason().isEmpty() && held.getEventId().equals(newest.getEventId()) && !held.getApprovalId().equals(newest.getApprovalId()),
-  "A newer amend of the event awaits approval, with approval_id=" + newest.getApprovalId(),
-  createAuditRecord(request.getPrincipal(), WITHDRAWAL_ACTION, nowMillis));
-}
-return outcome;
+                    createAuditRecord(request.getPrincipal(), WITHDRAWAL_ACTION, nowMillis));
+        }
+        HeldRequest newest = requests.get(outcome.getApprovalId());
+        if (newest != null && request.hasAmendEvent() && events.isAtLeastVersion7()) {
+            closeRequests(
+                    held -> held.getOverrideReason().isEmpty()
+                            && held.getEventId().equals(newest.getEventId())
+                            && !held.getApprovalId().equals(newest.getApprovalId()),
+                    "A newer amend of the event awaits approval, with approval_id=" + newest.getApprovalId(),
+                    createAuditRecord(request.getPrincipal(), WITHDRAWAL_ACTION, nowMillis));
+        }
+        return outcome;
     }
 
     /** Returns the total that an approval of {@code held} would cause now, or the stored one if that is unknown. */

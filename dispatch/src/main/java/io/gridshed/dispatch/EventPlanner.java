@@ -142,28 +142,31 @@ record EventPlanner(
     }
 
     /** Returns the plan that the next round of {@code event} would have if {@code spec} were its amendment. */
-EventPlan previewPlan(CellEvent event, RoundInputs inputs) {
-    RoundEntry.Builder round = RoundEntry.newBuilder()
-        .setControllerState(inputs.learnedState())
-        .setAddedDevices(Bitmaps.encodeBitmap(new RoaringBitmap()))
-        .setMeasurement(event.rounds().getLast().measurement());
-    return planRemainder(createProgress(event, inputs, round, /* wasSustainable= */ false));
-}
+    EventPlan previewPlan(CellEvent event, RoundInputs inputs) {
+        RoundEntry.Builder round = RoundEntry.newBuilder()
+                .setControllerState(inputs.learnedState())
+                .setAddedDevices(Bitmaps.encodeBitmap(new RoaringBitmap()))
+                .setMeasurement(event.rounds().getLast().measurement());
+        return planRemainder(createProgress(event, inputs, round, /* wasSustainable= */ false));
+    }
 
-private Progress createProgress(CellEvent event, RoundInputs inputs, RoundEntry.Builder round, boolean wasSustainable) {
-    return new Progress(
-        round.getControllerState().getTracesList(),
-        event.assignedDevices(),
-        inputs.getIndex()::getRotationMillis,
-        CommandedLoad.computeLimitWatts(event, nowMillis, settings),
-        inputs.sumRotatedWatts(nowMillis),
-        computeBurstFraction(event, round),
-        Math.max(RotationSchedule.DEFAULT_WINDOW_FRACTION, event.controllerState().getPlan().getRotationWindowFraction()),
-        wasSustainable,
-        round.getMeasurement());
-}
+    private Progress createProgress(
+            CellEvent event, RoundInputs inputs, RoundEntry.Builder round, boolean wasSustainable) {
+        return new Progress(
+                round.getControllerState().getTracesList(),
+                event.assignedDevices(),
+                inputs.getIndex()::getRotationMillis,
+                CommandedLoad.computeLimitWatts(event, nowMillis, settings),
+                inputs.sumRotatedWatts(nowMillis),
+                computeBurstFraction(event, round),
+                Math.max(
+                        RotationSchedule.DEFAULT_WINDOW_FRACTION,
+                        event.controllerState().getPlan().getRotationWindowFraction()),
+                wasSustainable,
+                round.getMeasurement());
+    }
 
-/** Returns the share of the devices that {@code round} adds or, if larger, the share of the target that is too new to have settled. */
+    /** Returns the share of the devices that {@code round} adds or, if larger, the share of the target that is too new to have settled. */
     private double computeBurstFraction(CellEvent event, RoundEntry.Builder round) {
         long settledMillis = nowMillis - ApplianceTimes.getResponseTimeoutMillis(settings);
         double settledWatts = event.rounds().reversed().stream()

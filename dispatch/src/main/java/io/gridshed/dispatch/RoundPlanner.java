@@ -65,26 +65,39 @@ public final class RoundPlanner {
 
     /** Returns what the region could deliver for {@code spec}, from the forecast load of the devices that will be eligible. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
-        return spec.getIsEndPreview() ? previewEnd(spec, nowMillis) : quoteCapacity(spec, spec.getEventId(), nowMillis); }
-
-/** Plans a running event to another end. A quote would lack the load that the event sheds. Has no plan for an event with steps. */
-private CapacityQuote previewEnd(EventSpec request, long nowMillis) {
-    CellEvent event = state.findEvent(request.getEventId())
-        .filter(found -> found.isRunning() && !found.selectedDevices().isEmpty() && found.getSpec().getStepsCount() == 0)
-        .orElse(null);
-    if (event == null || request.getEndMillis() <= nowMillis) {
-        return CapacityQuote.getDefaultInstance();
+        return spec.getIsEndPreview() ? previewEnd(spec, nowMillis) : quoteCapacity(spec, spec.getEventId(), nowMillis);
     }
-    // A round of the event may be using this planner's index of it.
-    var separate = new RoundPlanner(observations, settings);
-    separate.newestModel = getModel(nowMillis);
-    separate.refreshMillis = nowMillis;
-    RoundInputs inputs = separate.measureInputs(event, nowMillis);
-    EventSpec spec = event.getSpec().toBuilder().setEndMillis(request.getEndMillis()).build();
-    EventPlan plan = new EventPlanner(state, getModel(nowMillis), settings, spec.getEventId(), spec, inputs.pools(), inputs.supply(), inputs.learnedState().getLeadMillis(), nowMillis)
-        .previewPlan(event, inputs);
-    return CapacityQuote.newBuilder().setIsEndPreview(true).setPlan(plan).build();
-}
+
+    /** Plans a running event to another end. A quote would lack the load that the event sheds. Has no plan for an event with steps. */
+    private CapacityQuote previewEnd(EventSpec request, long nowMillis) {
+        CellEvent event = state.findEvent(request.getEventId())
+                .filter(found -> found.isRunning()
+                        && !found.selectedDevices().isEmpty()
+                        && found.getSpec().getStepsCount() == 0)
+                .orElse(null);
+        if (event == null || request.getEndMillis() <= nowMillis) {
+            return CapacityQuote.getDefaultInstance();
+        }
+        // A round of the event may be using this planner's index of it.
+        var separate = new RoundPlanner(observations, settings);
+        separate.newestModel = getModel(nowMillis);
+        separate.refreshMillis = nowMillis;
+        RoundInputs inputs = separate.measureInputs(event, nowMillis);
+        EventSpec spec =
+                event.getSpec().toBuilder().setEndMillis(request.getEndMillis()).build();
+        EventPlan plan = new EventPlanner(
+                        state,
+                        getModel(nowMillis),
+                        settings,
+                        spec.getEventId(),
+                        spec,
+                        inputs.pools(),
+                        inputs.supply(),
+                        inputs.learnedState().getLeadMillis(),
+                        nowMillis)
+                .previewPlan(event, inputs);
+        return CapacityQuote.newBuilder().setIsEndPreview(true).setPlan(plan).build();
+    }
 
     /** @param eventId the event that {@code spec} describes, or whose later plans it describes */
     private CapacityQuote quoteCapacity(EventSpec spec, String eventId, long nowMillis) {

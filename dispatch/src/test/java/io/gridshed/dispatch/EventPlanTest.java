@@ -49,14 +49,15 @@ class EventPlanTest {
         double presentWatts = getEvent().controllerState().getPlan().getSustainedCapacityWatts();
         spec.setEndMillis(spec.getEndMillis() + extensionMinutes * MINUTE_MILLIS);
 
-        double previewedWatts = region.quoteCapacity(spec.clone().setIsEndPreview(true)).getPlan().getSustainedCapacityWatts();
+        double previewedWatts = region.quoteCapacity(spec.clone().setIsEndPreview(true))
+                .getPlan()
+                .getSustainedCapacityWatts();
         region.dispatchEvent(spec.setRevision(2));
 
         assertThat(previewedWatts)
                 .isCloseTo(getEvent().controllerState().getPlan().getSustainedCapacityWatts(), withinPercentage(3))
                 .isNotCloseTo(presentWatts, withinPercentage(30));
     }
-
 
     @Test
     void predictsTheSameExhaustionInThePreviewAndTheStatus() {

@@ -137,10 +137,12 @@ public final class StatusReader {
                 .setUnobservedCount(counts.getUncoveredCount())
                 .setHasUnconfirmedLeases(mayHaveLeases(event) && counts.getUnconfirmedReleaseCount() > 0)
                 .setRegionTimeMillis(control.getRegionTimeMillis());
-        if (!event.isRunning() && (counts.getUnconfirmedReleaseCount() > 0 || counts.getConfirmedCount() < assignedCount)) {
-status.setUnconfirmedLeaseEndMillis(event.getLatestLeaseEndMillis());
-}
-if (!event.rounds().isEmpty()) { status.setLastRound(describeRound(event.rounds().getLast()));
+        if (!event.isRunning()
+                && (counts.getUnconfirmedReleaseCount() > 0 || counts.getConfirmedCount() < assignedCount)) {
+            status.setUnconfirmedLeaseEndMillis(event.getLatestLeaseEndMillis());
+        }
+        if (!event.rounds().isEmpty()) {
+            status.setLastRound(describeRound(event.rounds().getLast()));
         }
         Measurements.findCurrent(event, status.getRegionTimeMillis()).ifPresent(status::setCurrentMeasurement);
         status.addAllReboundMeasurements(event.controllerState().getReboundMeasurementsList());

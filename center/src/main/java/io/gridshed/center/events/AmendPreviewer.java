@@ -1,7 +1,5 @@
 package io.gridshed.center.events;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.gridshed.cellstate.EventSteps;
 import io.gridshed.center.log.CenterReplica;
@@ -25,6 +23,8 @@ import io.gridshed.proto.center.Share;
 import io.gridshed.server.registry.RegionViews;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides an amend as the state machine would, without committing it, and finds the capacity for its result. */
@@ -63,7 +63,8 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
                     .flatMap(remainder ->
                             quoter.quoteCapacity(remainder, AmendedReturns.listRegions(current, amend.toBuilder())));
         } else {
-            capacity = findPlannedMw(current, amended, status).map(megawatts -> createPlannedCapacity(status, megawatts, peakMw));
+            capacity = findPlannedMw(current, amended, status)
+                    .map(megawatts -> createPlannedCapacity(status, megawatts, peakMw));
         }
         return new AmendPreview(
                 EventViews.summarizeEvent(clearEarlierHardEnds(amended, status), replica.getCellMap(), nowMillis),
@@ -105,13 +106,18 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
 
     /** A quote would lack the load that the event itself sheds. */
     private Optional<Double> findPlannedMw(EventRecord current, EventRecord amended, EventStatus status) {
-        Set<String> cells = status.listCellStatuses().stream().filter(cell -> cell.plan() != null).map(RegionEventStatus::getCellName).collect(Collectors.toSet());
+        Set<String> cells = status.listCellStatuses().stream()
+                .filter(cell -> cell.plan() != null)
+                .map(RegionEventStatus::getCellName)
+                .collect(Collectors.toSet());
         return Optional.ofNullable(status.plan()).flatMap(plan -> {
             if (amended.getEndMillis() == current.getEndMillis()) {
                 return Optional.of(plan.capacityMw());
             }
             // A cell of release 0.3.0 would quote the request as a new event.
-            return replica.isAtLeastVersion7() ? quoter.previewEndCapacityMw(current.getEventId(), amended.getEndMillis(), cells) : Optional.empty();
+            return replica.isAtLeastVersion7()
+                    ? quoter.previewEndCapacityMw(current.getEventId(), amended.getEndMillis(), cells)
+                    : Optional.empty();
         });
     }
 
@@ -120,10 +126,11 @@ record AmendPreviewer(CenterReplica replica, EventQuoter quoter, ApprovalSetting
         long homeCount = status.regions().stream()
                 .mapToLong(RegionEventStatus::assignedHomeCount)
                 .sum();
-double factor = Math.min(peakMw, capacityMw) / Math.min(presentMw, capacityMw);
-boolean isScalable = status.event().state() == EventState.ACTIVE && Double.isFinite(factor);
-return new Capacity(capacityMw, isScalable ? Long.valueOf(Math.round(homeCount * factor)) : null, /* isPlanned= */ true);
-}
+        double factor = Math.min(peakMw, capacityMw) / Math.min(presentMw, capacityMw);
+        boolean isScalable = status.event().state() == EventState.ACTIVE && Double.isFinite(factor);
+        return new Capacity(
+                capacityMw, isScalable ? Long.valueOf(Math.round(homeCount * factor)) : null, /* isPlanned= */ true);
+    }
 
     private List<String> listUnreachableCells(EventStatus status) {
         return replica.getCellMap().listNamedCells(status.unreachableRegions(), status.unreachableCells());

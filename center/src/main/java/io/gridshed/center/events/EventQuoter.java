@@ -390,15 +390,23 @@ public final class EventQuoter {
     }
 
     /** Returns what the running event could hold until {@code endMillis}, or nothing unless each of {@code cells} can plan that. */
-Optional<Double> previewEndCapacityMw(String eventId, long endMillis, Set<String> cells) {
-    EventSpec request = EventSpec.newBuilder().setEventId(eventId).setEndMillis(endMillis).setIsEndPreview(true).build();
-    Collection<CapacityQuote> quotes = links.readRegions(cells, link -> link.fetchQuote(request)).byRegion().values();
-    return quotes.size() == cells.size() && quotes.stream().allMatch(CapacityQuote::getIsEndPreview)
-        ? Optional.of(RegionViews.toMegawatts(quotes.stream().mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts()).sum()))
-        : Optional.empty();
-}
+    Optional<Double> previewEndCapacityMw(String eventId, long endMillis, Set<String> cells) {
+        EventSpec request = EventSpec.newBuilder()
+                .setEventId(eventId)
+                .setEndMillis(endMillis)
+                .setIsEndPreview(true)
+                .build();
+        Collection<CapacityQuote> quotes = links.readRegions(cells, link -> link.fetchQuote(request))
+                .byRegion()
+                .values();
+        return quotes.size() == cells.size() && quotes.stream().allMatch(CapacityQuote::getIsEndPreview)
+                ? Optional.of(RegionViews.toMegawatts(quotes.stream()
+                        .mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts())
+                        .sum()))
+                : Optional.empty();
+    }
 
-/** Returns the sum of all events' targets if {@code proposed} would await a second person. */
+    /** Returns the sum of all events' targets if {@code proposed} would await a second person. */
     @Nullable
     Double findApprovalTotalMw(EventRecord proposed, boolean isScopeNarrowed) {
         HeldRequest held = HeldRequest.newBuilder()

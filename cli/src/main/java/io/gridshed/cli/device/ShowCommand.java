@@ -67,7 +67,9 @@ final class ShowCommand extends OperatorCommand {
         }
         fields.addField("Sequence number", live.epoch() + "." + live.index())
                 .addField("Confirmed", live.isConfirmed())
-                .addField("Last heard", live.lastHeard() == null ? "unknown: not since its region's nodes started" : live.lastHeard())
+                .addField(
+                        "Last heard",
+                        live.lastHeard() == null ? "unknown: not since its region's nodes started" : live.lastHeard())
                 .addField("Not selectable", live.exclusion())
                 .addField("Power (kW)", live.powerKw())
                 .addField("Opted out at home", live.isOptedOutLocally())

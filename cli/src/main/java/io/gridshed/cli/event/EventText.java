@@ -93,7 +93,9 @@ final class EventText {
                 .addField("Sustainable (MW)", plan == null ? null : plan.capacityMw())
                 .addField("Peak rebound (MW)", findPeakReboundMw(status.loadReturn()))
                 .addField("Return (MW/minute)", findRampMw(status.loadReturn()))
-                .addField("  both PARTIAL, without", status.loadReturn() == null ? List.of() : status.unreachableRegions())
+                .addField(
+                        "  both PARTIAL, without",
+                        status.loadReturn() == null ? List.of() : status.unreachableRegions())
                 .addField("EXCEEDS", listExcesses(status.loadReturn()))
                 .addField("Ramp-in from", findRampInStart(event.start(), event.rampInS()))
                 .addField("Start", event.start())

@@ -161,7 +161,9 @@ class ApprovalTest {
         String olderId = holdRequest("event amend twice --confirm --target-mw 11");
         String newerId = holdRequest("event amend twice --confirm --target-mw 12");
 
-        assertThat(cluster.runCli("event approve", olderId, "--token-file", approverToken).out()).contains("refused", newerId);
+        assertThat(cluster.runCli("event approve", olderId, "--token-file", approverToken)
+                        .out())
+                .contains("refused", newerId);
         cluster.runForJson("event approve", newerId, "--token-file", approverToken);
         assertThat(readRegionalTargetMw("twice")).isEqualTo(12);
     }

@@ -1,12 +1,12 @@
 package io.gridshed.client.operator;
 
-import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,8 @@ public record RegionEventStatus(
         long curtailedCount,
         long optedOutCount,
         long unconfirmedReleaseCount,
-        long unobservedCount, @Nullable Instant unconfirmedLeaseEnd,
+        long unobservedCount,
+        @Nullable Instant unconfirmedLeaseEnd,
         @Nullable Plan plan,
         @Nullable LoadReturn loadReturn,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<ReboundMeasurement> rebound,
@@ -112,7 +113,9 @@ public record RegionEventStatus(
                 curtailedCount,
                 optedOutCount,
                 unconfirmedReleaseCount,
-                unobservedCount, unconfirmedLeaseEnd, plan,
+                unobservedCount,
+                unconfirmedLeaseEnd,
+                plan,
                 loadReturn,
                 rebound,
                 rounds,

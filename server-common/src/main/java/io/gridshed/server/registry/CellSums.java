@@ -1,6 +1,5 @@
 package io.gridshed.server.registry;
 
-import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -14,6 +13,7 @@ import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.Megawatts;
 import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -174,7 +174,11 @@ public final class CellSums {
                 sumCounts(cells, RegionEventStatus::curtailedCount),
                 sumCounts(cells, RegionEventStatus::optedOutCount),
                 sumCounts(cells, RegionEventStatus::unconfirmedReleaseCount),
-                sumCounts(cells, RegionEventStatus::unobservedCount), cells.stream().flatMap(cell -> Stream.ofNullable(cell.unconfirmedLeaseEnd())).max(Instant::compareTo).orElse(null),
+                sumCounts(cells, RegionEventStatus::unobservedCount),
+                cells.stream()
+                        .flatMap(cell -> Stream.ofNullable(cell.unconfirmedLeaseEnd()))
+                        .max(Instant::compareTo)
+                        .orElse(null),
                 plans.isEmpty() || plans.size() < planned.size() ? null : PlanViews.sumPlans(plans),
                 ReturnViews.sumReturns(complete.stream()
                         .flatMap(cell -> Stream.ofNullable(cell.loadReturn()))

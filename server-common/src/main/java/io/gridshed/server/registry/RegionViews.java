@@ -92,7 +92,8 @@ public final class RegionViews {
                 status.getCurtailedCount(),
                 status.getOptedOutCount(),
                 status.getUnconfirmedReleaseCount(),
-                status.getUnobservedCount(), toInstant(status.getUnconfirmedLeaseEndMillis()),
+                status.getUnobservedCount(),
+                toInstant(status.getUnconfirmedLeaseEndMillis()),
                 // A plan that starts from an unknown shed is no better known.
                 status.hasPlan() && measurement.hasShedWatts()
                         ? PlanViews.describePlan(status.getPlan(), status.getRegionTimeMillis())
