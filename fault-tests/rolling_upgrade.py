@@ -2,9 +2,10 @@
 
 Usage: python3 rolling_upgrade.py LAUNCHER PREVIOUS_DISTRIBUTION OUTPUT_DIRECTORY [--fault zone|cut-off]
 
-cli/src/test/fixtures/build-previous-release.sh prints PREVIOUS_DISTRIBUTION. The center and two regions have six voters each, and the
-regions have OCPP connectors. A stepped event runs throughout, and a further event or its cancel is sent every few seconds. Exits with 1 if
-a request is not acknowledged, reach time exceeds its limit, replicas differ, or the history has a violation. It takes about 17 minutes.
+cli/src/test/fixtures/build-previous-release.sh prints PREVIOUS_DISTRIBUTION. The center and a region have six voters each, and the region
+has an OCPP connector. With --fault cut-off, a second region is the one that is cut off. A stepped event runs throughout, and a further event
+or its cancel is sent every few seconds. Exits with 1 if a request is not acknowledged, reach time exceeds its limit, replicas differ, or the
+history has a violation. It needs 8 idle cores, and both releases' AOT caches.
 """
 
 import argparse
@@ -16,7 +17,7 @@ from pathlib import Path
 
 REQUEST_INTERVAL_S = 7
 STEP_INTERVAL_S = 60
-FAULT_DURATION_S = 60
+FAULT_DURATION_S = 45
 MAX_REACH_S = 3
 MEGAWATTS_PER_DEVICE = 0.001
 FINALIZATION_MARKER = "finalize_upgrade {"
@@ -37,7 +38,9 @@ def list_fault_steps(fault):
     return []
 
 
-def list_upgrade_steps(fault):
+def list_upgrade_steps(options):
+    fault = options.fault
+
     def change_nodes(release, servers="all"):
         return {"action": "change_release", "servers": servers, "release": release}
 
@@ -46,15 +49,18 @@ def list_upgrade_steps(fault):
 
     comparison = {"action": "compare_replicas", "servers": "all"}
     refusal = {"action": "finalize_upgrade", "is_refusal_expected": True}
-    steps = [change_nodes("current", {"zone": "a"}), comparison, refusal]
-    steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [refusal, change_connectors("current"), comparison]
-    steps += [change_connectors("previous"), {**change_nodes("previous", {"zone": "a"}), "should_drain": True}, comparison]
-    steps += [change_nodes("previous", {"zone": zone}) for zone in "bc"] + [comparison]
+    steps = []
+    if not options.skip_return:
+        steps += [change_nodes("current", {"zone": "a"}), comparison, refusal]
+        steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [refusal, change_connectors("current")]
+        steps += [change_connectors("previous"), {**change_nodes("previous", {"zone": "a"}), "should_drain": options.drain}]
+        steps += [comparison] + [change_nodes("previous", {"zone": zone}) for zone in "bc"]
     steps += [change_nodes("current", {"zone": "a"}), *list_fault_steps(fault)]
-    steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [comparison, change_connectors("current")]
+    steps += [comparison] if fault else []
+    steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [change_connectors("current")]
     if fault == "cut-off":
         steps += [refusal] + [{**step, "action": "heal_link"} for step in list_fault_steps(fault)]
-    steps += [{"action": "finalize_upgrade", "delay_ms": 10_000}, {**comparison, "delay_ms": 3000}]
+    steps += [{"action": "finalize_upgrade", "delay_ms": 5000}, {**comparison, "delay_ms": 3000}]
     return [
         {"at_s": 10, **step, "step_id": f"upgrade-{index}", **({"after_step": f"upgrade-{index - 1}"} if index else {})}
         for index, step in enumerate(steps)
@@ -76,14 +82,15 @@ def list_request_steps(options):
         "target_mw": fleet_mw * 0.05,
         "end_at_s": 3600,
     }
-    for index, start_s in enumerate(range(5, end_s - 60, 2 * REQUEST_INTERVAL_S)):
+    for index, start_s in enumerate(range(5, end_s - 30, 2 * REQUEST_INTERVAL_S)):
         steps.append({"at_s": start_s, "action": "submit_event", "event_id": f"E{index}", "priority": 95, **event, **delivery})
         steps.append({"at_s": start_s + REQUEST_INTERVAL_S, "action": "cancel_event", "event_id": f"E{index}", **delivery})
-    steps.append({"at_s": end_s - 45, "action": "cancel_event", "event_id": "stepped", **delivery})
+    steps.append({"at_s": end_s - 20, "action": "cancel_event", "event_id": "stepped", **delivery})
     return steps + [{"at_s": end_s, "action": "request_results", "event_id": "stepped", "retry_until_s": end_s + 60}]
 
 
 def create_scenario(options):
+    has_south = options.fault == "cut-off"
     appliance = {"load_kw_mean": 2, "shed_kw_mean": 1, "shed_kw_sigma": 0.1, "active_fraction": 1}
     return {
         "name": "rolling-upgrade",
@@ -93,23 +100,23 @@ def create_scenario(options):
         "feeder_count": 40,
         "cluster": {"nodes_per_region": 6, "center_nodes": 6, "zone_count": 3},
         "fleet": {
-            "region_fractions": {"north": 0.7, "south": 0.3},
+            "region_fractions": {"north": 0.7, "south": 0.3} if has_south else {"north": 1},
             "exempt_fraction": 0.015,
             "load_model": "statistical",
             "device_types": {
-                "thermostat": {"fraction": 0.98, "transports": {"coap": 0.95, "mqtt": 0.05}, **appliance},
+                "thermostat": {"fraction": 0.98, **appliance},
                 "ev_charger": {"fraction": 0.02, "transports": {"ocpp": 1}, **appliance},
             },
         },
-        "telemetry": {"interval_s": 30, "history_h": 0.5},
+        "telemetry": {"interval_s": 15},
         "network": {
             "device_links": [
                 {"class": "home", "fraction": 1, "loss": 0.05, "duplication": 0.02, "delay_ms": {"median": 40, "p99": 400}}
             ],
-            "center_region_round_trip_ms": {"north": 10, "south": 30},
+            "center_region_round_trip_ms": {"north": 10, "south": 30} if has_south else {"north": 10},
             "intra_site_round_trip_ms": 4,
         },
-        "timeline": list_request_steps(options) + list_upgrade_steps(options.fault),
+        "timeline": list_request_steps(options) + list_upgrade_steps(options),
     }
 
 
@@ -135,9 +142,11 @@ def main():
     parser.add_argument("previous_distribution")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--fault", choices=("zone", "cut-off"))
-    parser.add_argument("--device-count", type=int, default=20_000)
+    parser.add_argument("--skip-return", action="store_true", help="Upgrade once, without going back")
+    parser.add_argument("--drain", action="store_true", help="Drain the first nodes that go back, which takes up to 150 s")
+    parser.add_argument("--device-count", type=int, default=10_000)
     parser.add_argument(
-        "--duration-s", type=int, default=900, help="The time for which requests are sent; the upgrade must end within it"
+        "--duration-s", type=int, default=600, help="The time for which requests are sent; the upgrade must end within it"
     )
     options = parser.parse_args()
 

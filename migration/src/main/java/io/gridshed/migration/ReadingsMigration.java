@@ -19,28 +19,23 @@ public final class ReadingsMigration implements StateMachine {
     private static final byte[] RELEASED_CHECKPOINT = ClusterVersion.createEntry(LAST_RELEASED_VERSION);
 
     private final StateMachine live;
-    private final byte[] checkpoint;
     private final CompletableFuture<?> controlReady;
     private final CompletableFuture<Void> checkpointApplied = new CompletableFuture<>();
 
     /** @param controlReady precedes the checkpoint, so that a failed migration of the control log leaves both logs unchanged */
-    public ReadingsMigration(StateMachine live, CompletableFuture<?> controlReady, int initialClusterVersion) {
-        checkpoint = initialClusterVersion > ClusterVersion.PREVIOUS
-                ? ClusterVersion.createEntry(initialClusterVersion)
-                : CHECKPOINT;
+    public ReadingsMigration(StateMachine live, CompletableFuture<?> controlReady) {
         this.live = live;
         this.controlReady = controlReady;
     }
 
     @Override
     public byte[] applyEntry(long index, byte[] entry) {
-        byte[] result = Arrays.equals(entry, CHECKPOINT) || Arrays.equals(entry, RELEASED_CHECKPOINT)
-                ? new byte[0]
-                : live.applyEntry(index, entry);
         if (isMigrationPending() && Checkpoints.readFormatVersion(entry) > LAST_RELEASED_VERSION) {
             checkpointApplied.complete(null);
         }
-        return result;
+        return Arrays.equals(entry, CHECKPOINT) || Arrays.equals(entry, RELEASED_CHECKPOINT)
+                ? new byte[0]
+                : live.applyEntry(index, entry);
     }
 
     @Override
@@ -62,7 +57,7 @@ public final class ReadingsMigration implements StateMachine {
     public byte[] prepareCheckpoint() {
         try {
             CompletableFuture.anyOf(controlReady, checkpointApplied).get();
-            return checkpoint.clone();
+            return CHECKPOINT.clone();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("The readings log is closing", e);

@@ -45,10 +45,7 @@ public record ReadingsStorage(ReadingStore store, Function<StateMachine, Replica
             var precondition =
                     controlReady.copy().completeOnTimeout(null, MAX_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
             ReplicatedLog log = RaftLog.startLogAfter(
-                    precondition,
-                    options,
-                    LogMigrations.wrapReadings(
-                            stateMachine, controlReady, context.config().getInitialClusterVersion()));
+                    precondition, options, LogMigrations.wrapReadings(stateMachine, controlReady));
             var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
             return log;
         });

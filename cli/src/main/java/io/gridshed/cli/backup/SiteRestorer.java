@@ -28,6 +28,7 @@ import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.files.format.Checks;
 import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.proto.cell.TopologyRecord;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
@@ -306,7 +307,12 @@ final class SiteRestorer {
 
     private long loadLog(String site, LogKind log, StateMachine stateMachine) throws IOException {
         long lastIndex = source.loadLog(site, log, getArchive(site, log), stateMachine, staging.createDirectory());
-        LogMigrations.applyCheckpoint(log, stateMachine, lastIndex, config.getInitialClusterVersion());
+        // A backup may precede the finalization that has allowed a region to be split.
+        LogMigrations.applyCheckpoint(
+                log,
+                stateMachine,
+                lastIndex,
+                config.getCellMap().hasSplitRegion() ? ClusterVersion.NEWEST : config.getInitialClusterVersion());
         return lastIndex;
     }
 

@@ -12,6 +12,7 @@ import io.gridshed.centerstate.CenterState;
 import io.gridshed.cli.deployment.SnapshotDigest;
 import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
+import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.LogMigrations;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,39 @@ class ReleasedHistoryTest {
                 compareReplicas(history);
             }
         }
+    }
+
+    /** Until the finalization, replicas of both releases share a log, and exchange their snapshots. */
+    @Test
+    void givesTheResultsAndSnapshotsOfThePreviousReleaseAtVersion6() throws IOException {
+        int snapshotCount = 0;
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/fixtures/0.3.0-histories.zip"))) {
+            for (Path history : MoreFiles.listFiles(archive.getPath("/"))) {
+                StateMachine replica = createReplica(history).stateMachine();
+                for (RecordedEntry entry : readEntries(history.resolve("entries"))) {
+                    assertThat(replica.applyEntry(entry.index(), entry.content()))
+                            .as("The result of history=%s index=%s", history, entry.index())
+                            .isEqualTo(entry.result());
+                    Path recorded = history.resolve(Long.toString(entry.index()));
+                    if (Files.exists(recorded)) {
+                        compareSnapshot(replica, recorded);
+                        snapshotCount++;
+                    }
+                }
+            }
+        }
+        assertThat(snapshotCount).isGreaterThan(200);
+    }
+
+    private static void compareSnapshot(StateMachine replica, Path recorded) throws IOException {
+        Path written = Files.createTempDirectory(directory, "snapshot");
+        replica.captureSnapshot().writeTo(written);
+        for (Path file : MoreFiles.listFiles(recorded)) {
+            assertThat(Files.mismatch(written.resolve(file.getFileName().toString()), file))
+                    .as("The first offset that differs from file=%s", file)
+                    .isEqualTo(-1);
+        }
+        DurableFiles.deleteTree(written);
     }
 
     private static void compareReplicas(Path history) throws IOException {
@@ -85,6 +120,8 @@ class ReleasedHistoryTest {
         replica.stateMachine()
                 .applyEntry(
                         entries.getLast().index() + 1, replica.stateMachine().prepareCheckpoint());
+        replica.stateMachine()
+                .applyEntry(entries.getLast().index() + 2, ClusterVersion.createEntry(ClusterVersion.NEWEST));
         return replica.state().get();
     }
 

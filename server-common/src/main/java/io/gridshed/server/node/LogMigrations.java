@@ -19,22 +19,21 @@ public final class LogMigrations {
      * Returns {@code live} with the ability to start from an earlier release's entries and snapshots.
      *
      * @param directory the node's directory, or another one for temporary files
-     * @param initialClusterVersion see {@link ClusterConfig#getInitialClusterVersion}
+     * @param initialClusterVersion see {@link ClusterConfig#getInitialClusterVersion}. A readings log follows its control log instead.
      */
     public static StateMachine wrapStateMachine(
             LogKind kind, StateMachine live, Path directory, int readingIntervalSeconds, int initialClusterVersion) {
         var grid = new ReadingGrid(readingIntervalSeconds);
         return switch (kind) {
-            case READINGS -> wrapReadings(live, CompletableFuture.completedFuture(null), initialClusterVersion);
+            case READINGS -> wrapReadings(live, CompletableFuture.completedFuture(null));
             case CENTER -> CenterMigration.wrapStateMachine(live, directory, grid, initialClusterVersion);
             case CONTROL -> ControlMigration.wrapStateMachine(live, directory, grid, initialClusterVersion);
         };
     }
 
     /** @param controlReady completes when the node's control log is ready */
-    public static StateMachine wrapReadings(
-            StateMachine live, CompletableFuture<?> controlReady, int initialClusterVersion) {
-        return new ReadingsMigration(live, controlReady, initialClusterVersion);
+    public static StateMachine wrapReadings(StateMachine live, CompletableFuture<?> controlReady) {
+        return new ReadingsMigration(live, controlReady);
     }
 
     /** Converts what a restore has loaded into {@code live} to at least {@code clusterVersion}. {@code index} is above its last entry's. */

@@ -128,7 +128,7 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     @Override
     public final ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
         int initialVersion = context.config().getInitialClusterVersion();
-        if (initialVersion > ClusterVersion.PREVIOUS) {
+        if (initialVersion > ClusterVersion.PREVIOUS && kind != LogKind.READINGS) {
             // A simulated log has no checkpoint, and its first entry has no content.
             stateMachine.applyEntry(1, ClusterVersion.createEntry(initialVersion));
         }
