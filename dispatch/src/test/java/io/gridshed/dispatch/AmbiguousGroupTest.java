@@ -2,7 +2,6 @@ package io.gridshed.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.proto.cell.EnrollDevices;
 import io.gridshed.proto.cell.RegistryChange;
 import io.gridshed.proto.cell.RemoveRestrictions;
@@ -82,8 +81,27 @@ class AmbiguousGroupTest {
                 .noneMatch(index -> index % GROUP_COUNT == deviceIndex);
     }
 
+    @Test
+    void releasesEveryAmbiguousGroupInTheRoundAfterTheFinalization() {
+        convertCell();
+        region.advanceRound(ACME_COUNT + GROUP_COUNT);
+        region.dispatchEvent(region.createSpec("E1", ACME_COUNT + GROUP_COUNT, 95));
+        assertThat(region.getEvent("E1").assignedDevices()).isNotEmpty();
+
+        raiseVersion(7);
+        region.advanceRound(ACME_COUNT + GROUP_COUNT);
+        region.runRound("E1");
+
+        assertThat(region.getEvent("E1").assignedDevices()).isEmpty();
+        assertThat(findEligibleAcmeDevices()).isEmpty();
+    }
+
     private void convertCell() {
-        region.formatVersion = CellStateMachine.FORMAT.currentVersion();
+        raiseVersion(6);
+    }
+
+    private void raiseVersion(int formatVersion) {
+        region.formatVersion = formatVersion;
         region.applyChange(RegistryChange.newBuilder()
                 .setRemoveRestrictions(RemoveRestrictions.newBuilder().addRestrictionIds("unused")));
     }

@@ -11,7 +11,6 @@ import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.OperationResponse;
-import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.VendorGroupStatus;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
@@ -43,15 +42,8 @@ public record VendorGroupService(NodeContext context, CenterSettings settings, C
         FileUpload.Options options = upload.getOptions();
         VendorGroupLists lists = readLists(upload);
         if (options.isDryRun()) {
-            return new OperationResponse(
-                    Outcome.ACKNOWLEDGED,
-                    options.caller().requestId(),
-                    "Dry run: nothing was changed. " + describeLists(lists),
-                    null,
-                    null,
-                    List.of(),
-                    List.of(),
-                    List.of());
+            return OperationResponse.createDryRun(
+                    options.caller().requestId(), "Dry run: nothing was changed. " + describeLists(lists));
         }
         var runner = new RequestRunner(replica);
         Decision decision = runner.commitRequest(

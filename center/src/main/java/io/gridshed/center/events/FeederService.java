@@ -13,7 +13,6 @@ import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.FeederLimit;
 import io.gridshed.client.operator.OperationResponse;
-import io.gridshed.client.operator.Outcome;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.csv.Unit;
@@ -42,15 +41,9 @@ public record FeederService(CenterSettings settings, CenterReplica replica) {
         FileUpload.Options options = upload.getOptions();
         Map<String, Long> limits = readLimits(upload);
         if (options.isDryRun()) {
-            return new OperationResponse(
-                    Outcome.ACKNOWLEDGED,
+            return OperationResponse.createDryRun(
                     options.caller().requestId(),
-                    "Dry run: the file has " + limits.size() + " valid rows, and nothing was changed",
-                    null,
-                    null,
-                    List.of(),
-                    List.of(),
-                    List.of());
+                    "Dry run: the file has " + limits.size() + " valid rows, and nothing was changed");
         }
         var runner = new RequestRunner(replica);
         Decision decision = runner.commitRequest(

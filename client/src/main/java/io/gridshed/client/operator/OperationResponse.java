@@ -218,4 +218,10 @@ public record OperationResponse(
     public int getStatusCode() {
         return outcome == Outcome.ACKNOWLEDGED ? 200 : 202;
     }
+
+    /** Returns the answer to a dry run, which concerns no region. */
+    public static OperationResponse createDryRun(String requestId, String detail) {
+        return new OperationResponse(
+                Outcome.ACKNOWLEDGED, requestId, detail, null, null, List.of(), List.of(), List.of());
+    }
 }

@@ -33,9 +33,8 @@ final class TitleLines {
             records.add(new CsvRecord(records.size() + 1L, cells, List.of(), List.of(), -1, false));
         }
         for (int index = 0; index < lines.size(); index++) {
-            parseRecords(String.join("\n", lines.subList(index, lines.size())), index + 1L).stream()
-                    .findFirst()
-                    .ifPresent(records::add);
+            records.addAll(
+                    parseRecords(String.join("\n", lines.subList(index, lines.size())), index + 1L, /* maxCount= */ 1));
         }
     }
 
@@ -50,7 +49,7 @@ final class TitleLines {
             return;
         }
         List<Integer> keyIndexes = requiredIndexes.getFirst();
-        List<String> keyFormats = parseRecords(tableText, header.record.lineNumber()).stream()
+        List<String> keyFormats = parseRecords(tableText, header.record.lineNumber(), Integer.MAX_VALUE).stream()
                 .skip(1)
                 .flatMap(row -> keyIndexes.stream().map(row::getCell))
                 .map(ValueFormats::computeFormat)
@@ -94,12 +93,15 @@ final class TitleLines {
     }
 
     /** Returns the records before the first malformed one. */
-    private List<CsvRecord> parseRecords(String text, long firstLineNumber) throws IOException {
+    private List<CsvRecord> parseRecords(String text, long firstLineNumber, int maxCount) throws IOException {
         List<CsvRecord> parsed = new ArrayList<>();
         var reader = new CsvRecords(Reader.of(text), header.separator, firstLineNumber, 0);
         try {
             for (CsvRecord record = reader.readRecord(); record != null; record = reader.readRecord()) {
                 parsed.add(record);
+                if (parsed.size() == maxCount) {
+                    break;
+                }
             }
         } catch (JsonProcessingException _) {
             // A title may have an unclosed quote, and a prefix may end within one.
