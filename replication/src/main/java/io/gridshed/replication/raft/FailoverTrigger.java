@@ -1,5 +1,7 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.collect.Comparators;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.consensus.ReplicaView;
@@ -20,14 +22,14 @@ import org.slf4j.LoggerFactory;
  * Starts an election at a fixed time after the leader's last message, if a majority grants a pre-vote.
  *
  * <p>Ratis tests for silence only once per random timeout, so it notices a failure after one to two timeouts, and two
- * followers can split the vote. Here the followers act in the order of their identifiers. Raft permits an election at
+ * followers can split the vote. Here the followers act in the order of their identifiers, and {@link PreVoteOrder} lets one win. Raft permits an election at
  * any time, so no safety property depends on this class, and the timer of Ratis remains as the fallback.
  */
 final class FailoverTrigger {
     private static final Logger LOG = LoggerFactory.getLogger(FailoverTrigger.class);
 
     /** The margin above the election timeout, and the delay between two followers, is the timeout divided by this. */
-    private static final int STAGGER_DIVISOR = 5;
+    private static final int STAGGER_DIVISOR = 10;
 
     /** Followers have no other traffic on the connections that an election uses, so a pre-vote keeps them open. */
     private static final Duration CONNECTION_REFRESH_INTERVAL = Duration.ofSeconds(20);
@@ -36,10 +38,11 @@ final class FailoverTrigger {
     private final RaftServer server;
     private final ReplicaView replica;
     private final Supplier<Timestamp> leaderContactTime;
-    private final Duration electionTimeout;
+    private final PreVoteOrder preVoteOrder;
+private final Duration electionTimeout;
     private Timestamp refreshDueTime = Timestamp.currentTime();
 
-    FailoverTrigger(LogOptions options, RaftServer server, ReplicaView replica, Supplier<Timestamp> leaderContactTime) {
+    FailoverTrigger(LogOptions options, RaftServer server, ReplicaView replica, Supplier<Timestamp> leaderContactTime, PreVoteOrder preVoteOrder) { this.preVoteOrder = preVoteOrder;
         this.options = options;
         this.server = server;
         this.replica = replica;
@@ -61,9 +64,7 @@ final class FailoverTrigger {
                 replica.getMembers().stream().filter(LogPeer::isVoter).toList();
         int rank = voters.stream()
                 .filter(voter -> !leader.equals(Optional.of(voter)))
-                .map(LogPeer::nodeId)
-                .toList()
-                .indexOf(options.nodeId());
+                .map(LogPeer::nodeId).sorted().toList().indexOf(options.nodeId());
         if (leader.isEmpty() || rank < 0) {
             return electionTimeout;
         }
@@ -77,12 +78,25 @@ final class FailoverTrigger {
             }
             return remaining;
         }
-        long staggerMillis = electionTimeout.dividedBy(STAGGER_DIVISOR).toMillis();
-        if (requestPreVotes(voters).tryAcquire(voters.size() / 2, 2 * staggerMillis, TimeUnit.MILLISECONDS)) {
-            startElection(leader.get());
-        }
-        return electionTimeout;
-    }
+        Duration stagger = electionTimeout.dividedBy(STAGGER_DIVISOR);
+if (!preVoteOrder.isDeferring(getSilence())
+        && requestPreVotes(voters).tryAcquire(voters.size() / 2, getPreVoteTimeout().toMillis(), TimeUnit.MILLISECONDS)
+        && !preVoteOrder.isDeferring(getSilence())) {
+    startElection(leader.get());
+    return electionTimeout;
+}
+// The other voters can have heard the leader up to a heartbeat later.
+return preVoteOrder.isOrdered(getSilence()) ? stagger.dividedBy(2) : electionTimeout;
+}
+
+private Duration getSilence() {
+    return Duration.ofMillis(leaderContactTime.get().elapsedTimeMs());
+}
+
+/** A silent voter never answers, so a refusal shows only by this timeout. It grows with the silence, for slow links. */
+private Duration getPreVoteTimeout() {
+    return Comparators.min(getSilence().minus(electionTimeout), electionTimeout.dividedBy(2));
+}
 
     /** Returns a semaphore that gets one permit per granted pre-vote. A voter with a live leader grants none. */
     private Semaphore requestPreVotes(List<LogPeer> voters) {

@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import io.gridshed.replication.consensus.PreVoteOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -29,6 +30,7 @@ import org.apache.ratis.util.Timestamp;
 final class GuardedTransport implements ServerFactory {
     private final GrpcFactory grpcFactory;
     private final VoteFilter voteFilter;
+private final PreVoteOrder preVoteOrder;
     private final ElectionDeadline electionDeadline;
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
@@ -40,14 +42,13 @@ final class GuardedTransport implements ServerFactory {
 
     GuardedTransport(
             GrpcFactory grpcFactory,
-            VoteFilter voteFilter,
-            ElectionDeadline electionDeadline,
+            VoteFilter voteFilter, PreVoteOrder preVoteOrder, ElectionDeadline electionDeadline,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
             Supplier<PeerClient> peers,
             Consumer<Throwable> fatalErrorHandler) {
         this.grpcFactory = grpcFactory;
-        this.voteFilter = voteFilter;
+        this.voteFilter = voteFilter; this.preVoteOrder = preVoteOrder;
         this.electionDeadline = electionDeadline;
         this.directory = directory;
         this.snapshots = snapshots;
@@ -84,6 +85,8 @@ final class GuardedTransport implements ServerFactory {
         return requireNonNull(leaderContactTime.get());
     }
 
+    PreVoteOrder getPreVoteOrder() { return preVoteOrder; }
+
     /** Returns one appender per follower while this replica leads. */
     List<FollowerAppender> getAppenders() {
         return appenders.values().stream().filter(LogAppender::isRunning).toList();
@@ -95,7 +98,7 @@ final class GuardedTransport implements ServerFactory {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        var inbound = new InboundGuard(server, voteFilter, serializer, directory, snapshots, leaderContactTime);
+        var inbound = new InboundGuard(server, voteFilter, serializer, directory, snapshots, leaderContactTime, preVoteOrder);
         return new OutboundGuard(
                 grpcFactory.newRaftServerRpc(inbound), voteFilter, electionDeadline, directory, Ticker.systemTicker());
     }

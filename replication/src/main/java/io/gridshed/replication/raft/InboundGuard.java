@@ -1,5 +1,10 @@
 package io.gridshed.replication.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.protocol.RaftPeerId;
+import java.time.Duration;
+import java.util.Optional;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.replication.consensus.LogPosition;
@@ -29,7 +34,8 @@ final class InboundGuard extends ForwardingRaftServer {
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final AtomicReference<Timestamp> leaderContactTime;
-    private final SoleVoterGuard soleVoterGuard;
+    private final PreVoteOrder preVoteOrder;
+private final SoleVoterGuard soleVoterGuard;
     private final Object voteLock = new Object();
 
     /** Answers a candidate that repeats its request, without another write. */
@@ -43,8 +49,7 @@ final class InboundGuard extends ForwardingRaftServer {
             AppendSerializer serializer,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
-            AtomicReference<Timestamp> leaderContactTime) {
-        super(server);
+            AtomicReference<Timestamp> leaderContactTime, PreVoteOrder preVoteOrder) { super(server); this.preVoteOrder = preVoteOrder;
         this.voteFilter = voteFilter;
         this.serializer = serializer;
         this.directory = directory;
@@ -78,10 +83,33 @@ final class InboundGuard extends ForwardingRaftServer {
         if (!request.getPreVote()) {
             checkNoTermIsBeingWritten(request.getServerRequest(), request.getCandidateTerm());
         }
-        return isInitializing(getDivision(request.getServerRequest()))
-                ? voteWhileInitializing(request)
-                : server.requestVote(request);
+        Division division = getDivision(request.getServerRequest());
+if (isInitializing(division)) { return voteWhileInitializing(request); }
+Optional<RequestVoteReplyProto> ordered = request.getPreVote() ? decideOrderedPreVote(request, division) : Optional.empty();
+return ordered.isPresent() ? ordered.get() : server.requestVote(request);
+}
+
+private Optional<RequestVoteReplyProto> decideOrderedPreVote(RequestVoteRequestProto request, Division division) {
+    RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    TermIndex lastEntry = RatisTypes.getLastEntry(division, snapshots);
+    long term = division.getInfo().getCurrentTerm();
+    if (division.getInfo().isLeader()
+            || request.getCandidateTerm() != term
+            || lastEntry.getTerm() <= 0
+            || division.getRaftConf().getPeer(candidateId, RaftPeerRole.FOLLOWER) == null) {
+        return Optional.empty();
     }
+    return preVoteOrder
+            .decidePreVote(
+                    new PreVoteOrder.Voter(server.getId().toString(), RatisTypes.toPosition(lastEntry)),
+                    new PreVoteOrder.Voter(candidateId.toString(), RatisTypes.toVoteRequest(request).candidateLastEntry()),
+                    Duration.ofMillis(requireNonNull(leaderContactTime.get()).elapsedTimeMs()))
+            .map(isGranted -> RequestVoteReplyProto.newBuilder()
+                    .setServerReply(RatisTypes.createReplyHeader(request.getServerRequest()).setSuccess(isGranted))
+                    .setTerm(term)
+                    .setLastEntry(lastEntry.toProto())
+                    .build());
+}
 
     private static boolean isInitializing(Division division) {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;

@@ -1,5 +1,7 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.base.Ticker;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
@@ -192,8 +194,7 @@ public final class RaftLog implements ReplicatedLog {
                 parameters, (builder, _) -> builder.addService(peerService).intercept(callerFilter));
         transport = new GuardedTransport(
                 new GrpcFactory(parameters),
-                voteFilter,
-                new ElectionDeadline(
+                voteFilter, new PreVoteOrder(options.tuning().electionTimeout(), Ticker.systemTicker()), new ElectionDeadline(
                         options.tuning().electionTimeout().multipliedBy(2),
                         SuspendAwareTicker.SYSTEM,
                         new LocalCandidacy()),
@@ -455,7 +456,7 @@ public final class RaftLog implements ReplicatedLog {
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
             timerThread.execute(this::updateLeadership);
-            new FailoverTrigger(options, server, replica, transport::getLeaderContactTime).watchLeader();
+            new FailoverTrigger(options, server, replica, transport::getLeaderContactTime, transport.getPreVoteOrder()).watchLeader();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (IOException | ExecutionException | RuntimeException e) {

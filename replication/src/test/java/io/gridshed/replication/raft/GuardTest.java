@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import io.gridshed.replication.consensus.PreVoteOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -78,7 +79,7 @@ class GuardTest {
                 new AppendSerializer(),
                 directory,
                 new SnapshotStore(directory.getGroupDirectory()),
-                new AtomicReference<>(Timestamp.currentTime()));
+                new AtomicReference<>(Timestamp.currentTime()), new PreVoteOrder(ELECTION_TIMEOUT, ticker));
         outbound = new OutboundGuard(
                 createFake(RaftServerRpc.class),
                 filter,
