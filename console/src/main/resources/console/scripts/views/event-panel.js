@@ -31,6 +31,7 @@ const ALARM_DESCRIPTIONS = {
     "commanded load is at its limit, so devices do not respond or meters are wrong. Check the load at the substations before you amend the limit",
   unsustainable: "the target will not hold to the end. Lower it to the sustainable capacity, or shorten the event",
   off_target: "the measured shed stays over 10% from the target",
+  target_not_followed: "the target changes faster than devices may switch",
   shed_unknown: "too few devices report to measure the shed, so none is added",
   no_reported_load: "a group of thermostats reports almost no load, and is not selected from",
   devices_silent: "many curtailed devices are silent, so their shed is not counted",

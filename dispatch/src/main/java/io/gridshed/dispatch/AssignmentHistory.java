@@ -1,5 +1,6 @@
 package io.gridshed.dispatch;
 
+import io.gridshed.proto.cell.AssignmentCause;
 import com.google.common.collect.Iterables;
 import io.gridshed.cellstate.AssignmentChange;
 import io.gridshed.cellstate.CellEvent;
@@ -34,6 +35,8 @@ record AssignmentHistory(CellEvent event, EventIndex index, DispatchSettings set
         RoaringBitmap releasable = RoaringBitmap.and(reporting, event.assignedDevices());
         releasable.andNot(overdue);
         var resting = new RoaringBitmap();
+var lowered = new RoaringBitmap();
+var targetChanges = new TargetChanges(event, settings);
         long reductionLogIndex = findLastReductionLogIndex();
 
         RoaringBitmap rotating = units.expandToUnits(Bitmaps.filterBitmap(
@@ -53,24 +56,24 @@ record AssignmentHistory(CellEvent event, EventIndex index, DispatchSettings set
             }
             if (nowMillis - change.timeMillis() < settings.minimumOffTime().toMillis()
                     && change.logIndex() > event.getSpec().getPosition().getOccurrenceLogIndex()) {
-                resting.or(change.releasedDevices());
-            }
+                resting.or(change.releasedDevices()); }
+if (change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_ROUND && targetChanges.followsDecrease(change.timeMillis())) { lowered.or(change.releasedDevices()); }
         }
         // An unstarted device counts as never selected. It is early in the order, so a postponed event takes it first.
         RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.unstarted());
-        RoaringBitmap reusable = Bitmaps.filterBitmap(
-                RoaringBitmap.and(available, used),
-                deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT
-                        && !index.isRotationDue(
-                                deviceIndex,
-                                nowMillis + settings.minimumOnTime().toMillis()));
-        return new DevicePools(
+        RoaringBitmap withinLimit = Bitmaps.filterBitmap(
+RoaringBitmap.and(available, used),
+deviceIndex -> !index.isRotationDue(deviceIndex, nowMillis + settings.minimumOnTime().toMillis()));
+RoaringBitmap reusable = Bitmaps.filterBitmap(withinLimit, deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT);
+lowered.and(withinLimit);
+lowered.andNot(RoaringBitmap.andNot(reusable, resting));
+return new DevicePools(
                 index.getStrata(),
                 units,
                 availability,
                 RoaringBitmap.andNot(available, used),
                 RoaringBitmap.andNot(reusable, resting),
-                RoaringBitmap.and(reusable, resting),
+                RoaringBitmap.and(reusable, resting), lowered,
                 releasable,
                 rotating,
                 used);

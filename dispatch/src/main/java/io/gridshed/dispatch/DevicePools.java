@@ -19,6 +19,8 @@ import org.roaringbitmap.RoaringBitmap;
  * @param unused available, and never selected by this event; includes the holdouts
  * @param reusable available, released by this event and allowed to start again
  * @param paused would be reusable, but are within their minimum off time
+ * @param lowered released for a lower target, and resting or out of starts. As many of the last controls stay unused, so that no
+ *     sequence of amends takes more of the control group than a constant target would.
  * @param releasable assigned, reachable and past their minimum on time
  * @param rotating assigned, and to be released now because of their program's duration limit, or because their unit is
  *     no longer whole
@@ -30,14 +32,14 @@ record DevicePools(
         Availability availability,
         RoaringBitmap unused,
         RoaringBitmap reusable,
-        RoaringBitmap paused,
+        RoaringBitmap paused, RoaringBitmap lowered,
         RoaringBitmap releasable,
         RoaringBitmap rotating,
         RoaringBitmap selected) {
     /** Returns the pools of an event that has selected no device. */
     static DevicePools createInitialPools(Strata strata, RandomizationUnits units, Availability availability) {
         var none = new RoaringBitmap();
-        return new DevicePools(strata, units, availability, availability.eligible(), none, none, none, none, none);
+        return new DevicePools(strata, units, availability, availability.eligible(), none, none, none, none, none, none);
     }
 
     /** @param responses parallel to the strata */
@@ -56,7 +58,7 @@ record DevicePools(
                     reserveCounts[i],
                     responses.get(i).getYieldWatts(),
                     strata.isRecentlyUsed(i),
-                    strata.getBlockIndex(i)));
+                    strata.getBlockIndex(i)).withholdControls(lowered.isEmpty() ? 0 : RoaringBitmap.andCardinality(members, lowered)));
         }
         return new SupplyCurve(supplies, availability.isProvisional());
     }

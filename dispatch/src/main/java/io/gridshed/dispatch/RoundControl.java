@@ -23,7 +23,10 @@ final class RoundControl {
 
     private static final double OFF_TARGET_STANDARD_ERRORS = 1;
 
-    /** Ordinary outages of home links stay well below this share of the shed. */
+    /** The center moves smaller parts of a share between cells. */
+private static final double UNFOLLOWED_FRACTION = 0.02;
+
+/** Ordinary outages of home links stay well below this share of the shed. */
     private static final double SILENT_ALARM_FRACTION = 0.05;
 
     private final CellEvent event;
@@ -32,7 +35,8 @@ final class RoundControl {
     private final DispatchSettings settings;
     private final long nowMillis;
     private final double targetWatts;
-    private final double lostFraction;
+    private final double retainedWatts;
+private final double lostFraction;
     private final CommandedLoad load;
     private final RoundDecision decision;
     private final ControllerState.Builder controllerState;
@@ -50,7 +54,8 @@ final class RoundControl {
         controllerState = inputs.learnedState().toBuilder().setTimeMillis(nowMillis);
         targetWatts = RoundSchedule.getAssignmentTargetWatts(
                 event.getSpec(), controllerState.getLeadMillis(), nowMillis, settings);
-        double limitWatts = CommandedLoad.computeLimitWatts(event, nowMillis, settings);
+        retainedWatts = new TargetChanges(event, settings).computeRetainedWatts(nowMillis);
+double limitWatts = CommandedLoad.computeLimitWatts(event, nowMillis, settings);
         double maximumAllowanceWatts = CommandedLoad.computeRotationAllowanceWatts(
                 event.getSpec(),
                 (double) event.getSpec().getTargetWatts(),
@@ -106,6 +111,12 @@ final class RoundControl {
     RoundMeasurement getMeasurement() {
         return measurement.build();
     }
+
+    /** Returns whether the minimum on and off times keep the shed from a target that amends have changed. */
+boolean isLimitedByAmends() {
+    return retainedWatts > UNFOLLOWED_FRACTION * targetWatts
+            || (measurement.getShortfallWatts() > UNFOLLOWED_FRACTION * targetWatts && !inputs.pools().lowered().isEmpty());
+}
 
     private void controlShed(ShedEstimate estimate) {
         var controller = new FeedbackController(
@@ -176,11 +187,10 @@ final class RoundControl {
         // Later rounds replace the part of a rotation that takes effect later. Replacing it now would overshoot in
         // every round.
         double distantWatts = decision.getRotatingWatts(inputs.settling()::getDistantReleaseFraction);
-        double correctionWatts = controller.getCorrectionWatts(
-                targetWatts - decision.getAdjustmentWatts() - distantWatts, inputs.eventHours());
-        if (correctionWatts < 0) {
-            decision.releaseWatts(-correctionWatts);
-        }
+        double requestedWatts = targetWatts - decision.getAdjustmentWatts() - distantWatts;
+double correctionWatts = controller.getCorrectionWatts(requestedWatts, inputs.eventHours());
+if (correctionWatts < 0) {
+decision.releaseWatts(-Math.min(0, controller.getCorrectionWatts(requestedWatts + retainedWatts, inputs.eventHours()))); }
         return correctionWatts > 0
                 && !RoundSchedule.isHandingOver(event)
                 && decision.addWatts(correctionWatts, load, headroomWatts);
@@ -199,7 +209,7 @@ final class RoundControl {
                     * inputs.responses().get(i).additionWatts();
         }
         double surplusWatts =
-                Math.min(expectedWatts, previous.getTargetWatts()) - targetWatts + decision.getAdjustmentWatts();
+                Math.min(expectedWatts, previous.getTargetWatts()) - targetWatts - retainedWatts + decision.getAdjustmentWatts();
         if (previous.getTargetWatts() > targetWatts && surplusWatts > 0) {
             decision.releaseWatts(surplusWatts);
         } else if (event.controllerState().getHasDeferredAdditions()) {

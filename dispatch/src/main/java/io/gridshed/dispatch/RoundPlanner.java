@@ -1,5 +1,6 @@
 package io.gridshed.dispatch;
 
+import io.gridshed.proto.dispatch.DispatchAlarm;
 import io.gridshed.cellstate.CellEvent;
 import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.CommandTimes;
@@ -257,7 +258,9 @@ public final class RoundPlanner {
                 .setDefaultActions(settings.createDefaultActions())
                 .setControllerState(control.getControllerState())
                 .setMeasurement(control.getMeasurement());
-        // A selection that precedes this time by more than the appliances' lead has been postponed.
+        if (control.isLimitedByAmends() && state.isAtLeastVersion7()) {
+round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED); }
+// A selection that precedes this time by more than the appliances' lead has been postponed.
         boolean isPostponed =
                 RoundSchedule.getSelectionMillis(spec) - inputs.learnedState().getLeadMillis() > nowMillis;
         if ((!hasSelection || isPostponed) && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {

@@ -24,7 +24,9 @@ public enum EventAlarm {
             "many curtailed devices are silent, so their shed is not counted, and they are not replaced until their leases end"),
     DEAD_METERS(
             DispatchAlarm.DISPATCH_ALARM_DEAD_METERS,
-            "many thermostats never report running while the others mostly run, so the true shed may be far above the measured one");
+            "many thermostats never report running while the others mostly run, so the true shed may be far above the measured one"),
+TARGET_NOT_FOLLOWED(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED,
+"the target changes faster than devices may switch, so brief decreases are not followed, and the shed can rise only to the target less the shortfall");
 
     private final DispatchAlarm stored;
     private final String description;

@@ -67,13 +67,7 @@ final class DecreaseStudy {
     /** @param shouldCancel whether every device is released instead, which shows how fast the appliances let the shed fall */
     static Decrease runDecrease(
             String fleetName, int deviceCount, long seed, int decreasePercent, int eventMinutes, boolean shouldCancel) {
-        LoopFleet fleet = switch (fleetName) {
-            case "physical" -> LoopFleet.PHYSICAL;
-            case "statistical" -> LoopFleet.STATISTICAL;
-            case "constant" -> LoopFleet.CONSTANT;
-            case "steady" -> LoopFleet.STEADY;
-            default -> FieldFleet.createVariant(fleetName, seed);
-        };
+        LoopFleet fleet = LoopFleet.fromName(fleetName, seed);
         var loop = new ClosedLoop(fleet, ClosedLoop.ONE_REGION, deviceCount, seed);
         int amendSeconds = START_SECONDS + 60 * eventMinutes;
         int lastSeconds = amendSeconds + OBSERVED_SECONDS;
