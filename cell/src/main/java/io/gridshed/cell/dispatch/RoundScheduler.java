@@ -1,5 +1,6 @@
 package io.gridshed.cell.dispatch;
 
+import io.gridshed.server.node.CommandBursts;
 import io.gridshed.cell.control.CapacityQuoter;
 import io.gridshed.cell.control.CellControl;
 import io.gridshed.cell.control.ControlPlane;
@@ -249,7 +250,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         while (!control.isClockValid()) {
             runtime.getWaiter().sleepFor(POLL_INTERVAL);
         }
-        CapacityQuote previousQuote = planner.getStandingQuote();
+        CommandBursts.PROCESS.awaitTurn();
+CapacityQuote previousQuote = planner.getStandingQuote();
         int deviceCount = Math.min(MAX_WARM_UP_DEVICE_COUNT, planner.refreshSurvey(control.getRegionTimeMillis()));
         CapacityQuote quote = planner.getStandingQuote();
         if (quote != previousQuote) {

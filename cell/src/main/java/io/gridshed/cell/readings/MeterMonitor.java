@@ -1,5 +1,6 @@
 package io.gridshed.cell.readings;
 
+import io.gridshed.server.node.CommandBursts;
 import io.gridshed.cell.control.ControlPlane;
 import io.gridshed.dispatch.observation.CellObservations;
 import io.gridshed.registry.device.DeviceRegistry;
@@ -74,10 +75,10 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
         long startNanos = timeSource.getMonotonicNanos();
         boolean isDue = survey == null || startNanos - surveyEndNanos >= getPauseNanos(historyIndex);
         polledIndex = readingsIndex;
-        if (isDue) {
-            // A virtual thread is not preempted, and a large survey takes seconds.
+        if (isDue && !CommandBursts.PROCESS.isPaused()) {
+            
             MeterSurvey result = MeterSurveyor.surveyMeters(
-                    control.getState().getRegistry(), readings, readingsIndex, nowMillis, Thread::yield);
+                    control.getState().getRegistry(), readings, readingsIndex, nowMillis, CommandBursts.PROCESS::awaitTurn);
             observations.local().setDisqualifiedDevices(result.copyDisqualifiedDevices());
             observations.local().setDevicesWithHistory(result.copyDevicesWithHistory());
             surveyedIndex = readingsIndex;

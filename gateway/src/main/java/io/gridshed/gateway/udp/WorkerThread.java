@@ -10,7 +10,7 @@ import io.gridshed.gateway.socket.BatchSocket;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.server.node.FatalErrors;
-import io.gridshed.server.node.ThreadPriorities;
+import io.gridshed.server.node.WorkPriority;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +25,6 @@ final class WorkerThread implements AutoCloseable {
 
     /** A thread reads more than it processes per pass, so that a burst waits in the queues and not in the socket. */
     private static final int MAX_READS_PER_PASS = 4;
-
-    /**
-     * A burst keeps every worker busy. The threads of read barriers and of the compiler must still run at once, or the
-     * send window closes and the burst runs in unoptimized code.
-     */
-    private static final int NICE_INCREMENT = 11;
 
     private final Worker worker;
     private final BatchSocket socket;
@@ -95,7 +89,7 @@ final class WorkerThread implements AutoCloseable {
     }
 
     private void serveSocket() {
-        ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
+        WorkPriority.COMMANDS.applyToCurrentThread();
         while (!isClosed) {
             runPass();
         }

@@ -1,5 +1,6 @@
 package io.gridshed.server.http;
 
+import io.gridshed.server.node.CommandBursts;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -22,19 +23,21 @@ public final class ScanThrottle {
 
     private ScanThrottle() {}
 
-    /** Returns {@code source.filter(isMatch)}. It holds no permit while the caller consumes an element. */
+    /** Returns {@code source.filter(isMatch)}. It holds no permit while the caller consumes an element. A scan of several slices waits during a burst. */
     public static <T> Stream<T> filterStream(Stream<T> source, Predicate<? super T> isMatch) {
         Iterator<T> elements = source.iterator();
         return Streams.stream(new AbstractIterator<List<T>>() {
                     private boolean hasMore = true;
+private boolean isFirstSlice = true;
 
                     @Override
                     protected @Nullable List<T> computeNext() {
                         if (!hasMore) {
                             return endOfData();
                         }
-                        List<T> matches = new ArrayList<>();
-                        hasMore = runSlice(() -> scanSlice(elements, isMatch, matches));
+                        if (!isFirstSlice) { CommandBursts.PROCESS.awaitTurn(); }
+isFirstSlice = false;
+List<T> matches = new ArrayList<>(); hasMore = runSlice(() -> scanSlice(elements, isMatch, matches));
                         return matches;
                     }
                 })

@@ -17,7 +17,7 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
     /** Runs each task on the thread that submits it, as a deterministic simulation needs. */
     public static final BackgroundWorkers DIRECT = new BackgroundWorkers(Runnable::run, 1);
 
-    private static final int NICE_INCREMENT = 15;
+    
 
     /** Lets the workers continue while a consumer waits for the oldest item. */
     private static final int ITEMS_PER_THREAD = 4;
@@ -31,7 +31,9 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
     }
 
     /** The threads are daemons, and end when they have been idle for a minute. */
-    public static BackgroundWorkers createPool(int threadCount) {
+    public static BackgroundWorkers createPool(int threadCount) { return createPool(threadCount, CommandBursts.PROCESS); }
+
+static BackgroundWorkers createPool(int threadCount, CommandBursts bursts) {
         ThreadFactory threads =
                 Thread.ofPlatform().name("background-", 0).daemon().factory();
         var pool = new ThreadPoolExecutor(
@@ -41,11 +43,11 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
                 task -> threads.newThread(() -> {
-                    ThreadPriorities.lowerCurrentThread(NICE_INCREMENT);
+                    WorkPriority.BACKGROUND.applyToCurrentThread();
                     task.run();
                 }));
         pool.allowCoreThreadTimeOut(true);
-        return new BackgroundWorkers(pool, threadCount);
+        return new BackgroundWorkers(task -> pool.execute(() -> { bursts.awaitTurn(); task.run(); }), threadCount);
     }
 
     public int getThreadCount() {

@@ -1,5 +1,6 @@
 package io.gridshed.server.node;
 
+import com.google.common.base.Ticker;
 import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
@@ -28,6 +29,9 @@ public interface NodeRuntime extends TaskThreads {
     ArchiveLimits getArchiveLimits();
 
     BackgroundWorkers getBackgroundWorkers();
+
+/** Returns where the node reports its bursts. By default, no work waits for them. */
+default CommandBursts getCommandBursts() { return new CommandBursts(Ticker.systemTicker()); }
 
     /** See {@link RecordStorage#createOnDisk}. */
     RecordStorage createRecordStorage(Path directory);

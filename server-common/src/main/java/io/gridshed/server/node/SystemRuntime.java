@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 final class SystemRuntime implements NodeRuntime {
     private final SecureRandom random = new SecureRandom();
     private final BackgroundWorkers backgroundWorkers =
-            BackgroundWorkers.createPool(Runtime.getRuntime().availableProcessors());
+            BackgroundWorkers.createPool(WorkPriority.getBackgroundThreadCount());
 
     /** Platform threads are preempted, so requests that occupy every carrier of virtual threads delay no task. */
     @Override
@@ -74,6 +74,9 @@ final class SystemRuntime implements NodeRuntime {
     public BackgroundWorkers getBackgroundWorkers() {
         return backgroundWorkers;
     }
+
+    @Override
+public CommandBursts getCommandBursts() { return CommandBursts.PROCESS; }
 
     @Override
     public ArchiveLimits getArchiveLimits() {

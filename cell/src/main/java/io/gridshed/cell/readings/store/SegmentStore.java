@@ -1,5 +1,6 @@
 package io.gridshed.cell.readings.store;
 
+import io.gridshed.server.node.WorkPriority;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
@@ -59,9 +60,6 @@ public final class SegmentStore implements ReadingStore {
     private static final long MIN_RESERVE_BYTES = 128L << 20;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
 
-    // No acknowledgement waits for either thread, so both yield to commands. Only a late flush slows the log.
-    private static final int FLUSH_NICE_INCREMENT = 10;
-    private static final int COMPACTION_NICE_INCREMENT = 15;
 
     private final Path directory;
     private final ReadingGrid grid;
@@ -108,13 +106,13 @@ public final class SegmentStore implements ReadingStore {
         this.fatalErrorHandler = fatalErrorHandler;
         activeMemtable = new Memtable(grid);
         view = new View(ImmutableListMultimap.of(), List.of(activeMemtable));
-        compactionThread.execute(() -> ThreadPriorities.lowerCurrentThread(COMPACTION_NICE_INCREMENT));
+        compactionThread.execute(WorkPriority.BACKGROUND::applyToCurrentThread);
     }
 
     /** Call this once, after the log's replay: the replay waits for flushes, and a priority cannot be raised again. */
     public void lowerFlushPriority() {
         nestedStores.forEach(SegmentStore::lowerFlushPriority);
-        flushThread.execute(() -> ThreadPriorities.lowerCurrentThread(FLUSH_NICE_INCREMENT));
+        flushThread.execute(WorkPriority.COMMANDS::applyToCurrentThread);
     }
 
     @Override
