@@ -28,7 +28,7 @@ record DeviceReports(
 
     /** Returns whether the device has missed a keepalive. The timeout spans two of them, with their repetitions. */
     boolean isSilent(int deviceIndex) {
-        return isOverdue(deviceIndex, getHeardMillis(deviceIndex) + timeoutMillis / 2);
+        return isOverdue(deviceIndex, getHeardMillis(deviceIndex) + timeoutMillis / 2, timeoutMillis / 2);
     }
 
     boolean isHeardRecently(int deviceIndex) {
@@ -82,14 +82,17 @@ record DeviceReports(
 
     private boolean isUsable(int deviceIndex, long measurement) {
         return measurement != PowerMeasurement.UNKNOWN
-                && !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis);
-    }
+                && !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis, timeoutMillis); }
 
-    /** A late device that states the age of its power repeats that power at every keepalive. */
-    private boolean isOverdue(int deviceIndex, long dueMillis) {
-        return nowMillis > dueMillis
-                && (nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex)
-                        || (Telemetry.findTelemetry(registry, deviceIndex) == Telemetry.LATE
-                                && observations.getPowerTimeMillis(deviceIndex) != DeviceObservations.NONE));
-    }
+    /**
+ * A slow meter may report its power later than {@code dueMillis}, but its device still sends keepalives, unless a connector speaks
+ * for it. A late device that states the age of its power repeats that power at every keepalive.
+ */
+private boolean isOverdue(int deviceIndex, long dueMillis, long maxSilenceMillis) {
+    return nowMillis > dueMillis
+            && (nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex)
+                    || (nowMillis - getHeardMillis(deviceIndex) > maxSilenceMillis && registry.getConnector(deviceIndex).isEmpty())
+                    || (Telemetry.findTelemetry(registry, deviceIndex) == Telemetry.LATE
+                            && observations.getPowerTimeMillis(deviceIndex) != DeviceObservations.NONE));
+}
 }

@@ -39,17 +39,30 @@ class DeviceReportsTest {
     void extendsTheTimeoutByTheRefreshInterval() {
         assertThat(createReports(DeviceRecord.newBuilder(), 1000, 61).isReporting(0))
                 .isFalse();
-        assertThat(createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 360)
+        assertThat(createReports(DeviceRecord.newBuilder().setConnector("cloud").setRefreshSeconds(300), 1000, 360)
                         .isReporting(0))
                 .isTrue();
-        assertThat(createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 361)
+        assertThat(createReports(DeviceRecord.newBuilder().setConnector("cloud").setRefreshSeconds(300), 1000, 361)
                         .isReporting(0))
                 .isFalse();
     }
 
     @Test
+void requiresKeepalivesOfASlowMeterWithoutAConnector() {
+    DeviceReports reports = createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 200);
+
+    assertThat(reports.isReporting(0)).isFalse();
+    assertThat(reports.isSilent(0)).isTrue();
+
+    reports.observations().recordContact(0, REPORT_MILLIS + 190_000);
+
+    assertThat(reports.isReporting(0)).isTrue();
+    assertThat(reports.isSilent(0)).isFalse();
+}
+
+    @Test
     void requiresKeepalivesOfALateDeviceThatStatesTheAgeOfItsPower() {
-        DeviceReports reports = createReports(DeviceRecord.newBuilder().setRefreshSeconds(900), 1000, 61);
+        DeviceReports reports = createReports(DeviceRecord.newBuilder().setConnector("cloud").setRefreshSeconds(900), 1000, 61);
         assertThat(reports.isReporting(0)).isTrue();
         assertThat(reports.getPowerAgeMillis(0)).isEqualTo(450_000);
 

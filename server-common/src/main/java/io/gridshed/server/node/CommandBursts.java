@@ -9,15 +9,15 @@ import java.util.function.BooleanSupplier;
 
 /** Tells {@linkplain WorkPriority#BACKGROUND background work} when to wait, because many commands are on their way. Thread-safe. */
 public final class CommandBursts {
-    /** Processors belong to the process. A simulated node has its own instance, so this one never makes it wait. */
-    public static final CommandBursts PROCESS = new CommandBursts(Ticker.systemTicker());
-
     /** While bursts follow each other, background work alternates between these two times, and so is never starved. */
     static final Duration MAX_PAUSE = Duration.ofSeconds(5);
 
     static final Duration MIN_RUN = Duration.ofSeconds(1);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** Processors belong to the process. A simulated node has its own instance, so this one never makes it wait. */
+    public static final CommandBursts PROCESS = new CommandBursts(Ticker.systemTicker());
 
     private final Ticker ticker;
     private final List<BooleanSupplier> backlogSources = new CopyOnWriteArrayList<>();
