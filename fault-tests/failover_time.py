@@ -48,7 +48,10 @@ def measure_failover_s(directory: Path) -> float:
             election = find_last_election(directory)
             if election is not None and election[0] > start_time:
                 duration_s = election[0] - start_time
-                print(f"{datetime.fromtimestamp(start_time, timezone.utc):%T.%f} paused={zone} duration_s={duration_s:.2f}", flush=True)
+                print(
+                    f"{datetime.fromtimestamp(start_time, timezone.utc):%T.%f} paused={zone} duration_s={duration_s:.2f}",
+                    flush=True,
+                )
                 return duration_s
         raise TimeoutError(f"No leader after timeout_s={ELECTION_TIMEOUT_S}")
     finally:

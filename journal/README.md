@@ -69,6 +69,10 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [The shed of silent devices](silent-devices.md)
 - [Selecting devices without a sort or a scan](dispatch-selection.md)
 - [A round's entry that does not grow with the region](constant-size-rounds.md)
+- [The first round in batches](first-round-in-batches.md)
+- [Thousands of events in linear time](many-events.md)
+- [Following a target that changes every few seconds](changing-target.md)
+- [Three priorities](work-priorities.md)
 - [Capacity that an event could not reach](stranded-capacity.md)
 - [A pass that is linear in the events](many-events.md)
 - [From the operator's request to the first push](control-path.md)

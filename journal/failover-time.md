@@ -48,3 +48,34 @@ node after 120 ms. A cancel's answer always takes longer than that, so each canc
 
 A leader that pauses for 0.6 s is now always replaced, where the random timer often let it continue. We saw it once, when
 a heap histogram stopped a leader. An election loses no entry and does not stop barriers.
+
+## With six voters, when a zone is lost
+
+**Problem.** With the leader's zone paused, 3 of 12 elections of 0.3.0 took 1.2 to 6 s ([the study](reports/control-path.md)). The study proposed to repeat a failed pre-vote at once.
+
+`fault-tests/failover_time.py` pauses the leader's zone 40 times, and reads the next leader's log. With the `INFO` log of Ratis, a slow election looked like this:
+
+| Time, s | Candidate | Voters' answers |
+|---|---|---|
+| 0.43 | north-2 | 5 and 6 grant; 3 still has a valid leader |
+| 0.66 | north-3 | 2 grants; **5 and 6 refuse: "still has a valid leader"** |
+| 0.71 | north-5 | 3 grants; 2 and 6 refuse |
+| 0.92 | north-6 | All refuse |
+
+**Ratis counts a granted pre-vote as contact with the leader.** A voter that has granted one refuses every other for 0.5 s. Four voters are left and all four are needed, so each failed attempt spoils the next, until the timers happen to align. With three or five voters that hardly shows. Repeating at once would have made it worse: each repetition renews the refusals.
+
+| Option | Verdict |
+|---|---|
+| Repeat a failed pre-vote at once | Not built, for that reason |
+| Grant every pre-vote once the leader is silent | Not built. Two candidates then pass together and split the vote, and the paused voters never answer, so each waits a whole timeout |
+| Time slots by the wall clock | Not built. It depends on the servers' clocks, and an election under load outlasts a slot |
+| **Grant only to a candidate that precedes the voter,** by log and then identifier | Chosen: `PreVoteOrder` |
+
+The first live voter gets every pre-vote, and repeats its attempt after 25 ms. A voter that has granted one stops standing itself, so with five live voters the second cannot pass beside the first. After 1.5 s of silence Ratis decides alone again, since the first voter may be unable to win.
+
+| Seconds until the new leader is ready, 40 trials | Median | 90% | The slowest three |
+|---|---|---|---|
+| 0.3.0 | 0.59 | 1.33 | 2.82, 3.12, **8.96** |
+| Ordered pre-votes | 0.56 | 0.67 | 0.72, 0.75, **1.27** |
+
+The runs were consecutive, on a machine with a load average of 40 to 85. The timer of Ratis can still fire first on the best voter, which then waits a timeout of its own after one refusal. We take that for the cause of the 1.27 s, and did not trace it.

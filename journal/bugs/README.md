@@ -503,6 +503,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Stray quotes hid a home in a list with spaces](stray-quotes-in-a-padded-list.md)
 - [Telemetry counted curtailed devices as available](available-counts-curtailed-devices.md)
 - [Telemetry counted devices as available before they had returned](available-counts-returning-devices.md)
+- [Telemetry showed a shed while no device was online](offline-slow-meter-counts-as-reporting.md)
 - [The 95% interval ignored what long rows hold outside the window](long-rows-outside-interval.md)
 - [The CLI reported "nothing changed" after an attempt of unknown outcome](rejection-after-unknown-attempt.md)
 - [The CLI threw against a center of 0.1.0](client-fails-on-earlier-center.md)

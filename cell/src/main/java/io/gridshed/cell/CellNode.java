@@ -1,7 +1,7 @@
 package io.gridshed.cell;
 
-import io.gridshed.cell.control.BurstReporter;
 import com.google.common.io.Closer;
+import io.gridshed.cell.control.BurstReporter;
 import io.gridshed.cell.control.CellConnectorService;
 import io.gridshed.cell.control.CellControl;
 import io.gridshed.cell.control.CellRevocations;
@@ -61,7 +61,7 @@ public final class CellNode {
             throws IOException {
 
         var state = new CellStateMachine();
-state.addListener(new BurstReporter(context.runtime().getCommandBursts()));
+        state.addListener(new BurstReporter(context.runtime().getCommandBursts()));
         DigestExchange digests = DigestExchange.createExchange(context, state.getRegistry());
         var queries = new CellQueryExecutor(context, state, digests, RoundScheduler.readSettings(context));
         var observations = new CellObservations(state, digests.getObservations(), queries);

@@ -1,11 +1,11 @@
 package io.gridshed.dispatch;
 
-import io.gridshed.proto.cell.AssignmentCause;
 import com.google.common.collect.Iterables;
 import io.gridshed.cellstate.AssignmentChange;
 import io.gridshed.cellstate.CellEvent;
 import io.gridshed.cellstate.CommandTimes;
 import io.gridshed.cellstate.EventRevision;
+import io.gridshed.proto.cell.AssignmentCause;
 import io.gridshed.registry.device.RandomizationUnits;
 import io.gridshed.registry.format.Bitmaps;
 import java.util.List;
@@ -35,8 +35,8 @@ record AssignmentHistory(CellEvent event, EventIndex index, DispatchSettings set
         RoaringBitmap releasable = RoaringBitmap.and(reporting, event.assignedDevices());
         releasable.andNot(overdue);
         var resting = new RoaringBitmap();
-var lowered = new RoaringBitmap();
-var targetChanges = new TargetChanges(event, settings);
+        var lowered = new RoaringBitmap();
+        var targetChanges = new TargetChanges(event, settings);
         long reductionLogIndex = findLastReductionLogIndex();
 
         RoaringBitmap rotating = units.expandToUnits(Bitmaps.filterBitmap(
@@ -56,24 +56,31 @@ var targetChanges = new TargetChanges(event, settings);
             }
             if (nowMillis - change.timeMillis() < settings.minimumOffTime().toMillis()
                     && change.logIndex() > event.getSpec().getPosition().getOccurrenceLogIndex()) {
-                resting.or(change.releasedDevices()); }
-if (change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_ROUND && targetChanges.followsDecrease(change.timeMillis())) { lowered.or(change.releasedDevices()); }
+                resting.or(change.releasedDevices());
+            }
+            if (change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_ROUND
+                    && targetChanges.followsDecrease(change.timeMillis())) {
+                lowered.or(change.releasedDevices());
+            }
         }
         // An unstarted device counts as never selected. It is early in the order, so a postponed event takes it first.
         RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.unstarted());
         RoaringBitmap withinLimit = Bitmaps.filterBitmap(
-RoaringBitmap.and(available, used),
-deviceIndex -> !index.isRotationDue(deviceIndex, nowMillis + settings.minimumOnTime().toMillis()));
-RoaringBitmap reusable = Bitmaps.filterBitmap(withinLimit, deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT);
-lowered.and(withinLimit);
-lowered.andNot(RoaringBitmap.andNot(reusable, resting));
-return new DevicePools(
+                RoaringBitmap.and(available, used),
+                deviceIndex -> !index.isRotationDue(
+                        deviceIndex, nowMillis + settings.minimumOnTime().toMillis()));
+        RoaringBitmap reusable = Bitmaps.filterBitmap(
+                withinLimit, deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT);
+        lowered.and(withinLimit);
+        lowered.andNot(RoaringBitmap.andNot(reusable, resting));
+        return new DevicePools(
                 index.getStrata(),
                 units,
                 availability,
                 RoaringBitmap.andNot(available, used),
                 RoaringBitmap.andNot(reusable, resting),
-                RoaringBitmap.and(reusable, resting), lowered,
+                RoaringBitmap.and(reusable, resting),
+                lowered,
                 releasable,
                 rotating,
                 used);

@@ -12,20 +12,20 @@ public final class CellShed {
     private static final double MAX_SILENT_FRACTION = 0.2;
 
     /** Of the shed, or of the targets if they are higher. An unmeasured rebound counts with its event's highest target. */
-private static final double MAX_MARGIN_FRACTION = 0.25;
+    private static final double MAX_MARGIN_FRACTION = 0.25;
 
-private static final double STANDARD_ERRORS_PER_MARGIN = 1.96;
+    private static final double STANDARD_ERRORS_PER_MARGIN = 1.96;
 
-private CellShed() {}
+    private CellShed() {}
 
     /** The result has no watts if an event affects the load and has no current measurement. */
     public static TelemetryValue sumEvents(Collection<CellEvent> events, long nowMillis, DispatchSettings settings) {
         TelemetryValue.Builder total = TelemetryValue.newBuilder().setWatts(0).setTimeMillis(nowMillis);
         int measuredCount = 0;
         boolean hasUnmeasuredRebound = false;
-double variance = 0;
-double unobservedWatts = 0;
-double targetWatts = 0;
+        double variance = 0;
+        double unobservedWatts = 0;
+        double targetWatts = 0;
         for (CellEvent event : events) {
             boolean isCurtailing = event.isRunning()
                     ? !event.selectedDevices().isEmpty() && nowMillis >= CommandTimes.getPlannedBeginMillis(event)
@@ -40,9 +40,9 @@ double targetWatts = 0;
                     Measurements.findCurrent(event, nowMillis).orElse(null);
             if (measurement != null) {
                 measuredCount++;
-variance += measurement.getStandardErrorWatts() * measurement.getStandardErrorWatts();
-unobservedWatts += measurement.getUnobservedWatts();
-targetWatts += measurement.getTargetWatts();
+                variance += measurement.getStandardErrorWatts() * measurement.getStandardErrorWatts();
+                unobservedWatts += measurement.getUnobservedWatts();
+                targetWatts += measurement.getTargetWatts();
                 total.setWatts(total.getWatts() + measurement.getShedWatts())
                         .setTimeMillis(Math.min(total.getTimeMillis(), measurement.getTimeMillis()))
                         .setIsUncertain(
@@ -50,13 +50,18 @@ targetWatts += measurement.getTargetWatts();
             } else if (isCurtailing) {
                 return TelemetryValue.getDefaultInstance();
             } else if (!event.isRunning() || !EventSteps.hasFirstStart(event.getSpec())) {
-hasUnmeasuredRebound = true;
-unobservedWatts += event.rounds().stream().mapToDouble(round -> round.measurement().getTargetWatts()).reduce(0, Math::max); }
+                hasUnmeasuredRebound = true;
+                unobservedWatts += event.rounds().stream()
+                        .mapToDouble(round -> round.measurement().getTargetWatts())
+                        .reduce(0, Math::max);
+            }
         }
         // A later event often takes an earlier one's controls, which must not hide the later one's shed.
         return hasUnmeasuredRebound && measuredCount == 0
                 ? TelemetryValue.getDefaultInstance()
-                : total.setIsUncertain(total.getIsUncertain() || STANDARD_ERRORS_PER_MARGIN * Math.sqrt(variance) + unobservedWatts > MAX_MARGIN_FRACTION * Math.max(targetWatts, Math.abs(total.getWatts())))
+                : total.setIsUncertain(total.getIsUncertain()
+                                || STANDARD_ERRORS_PER_MARGIN * Math.sqrt(variance) + unobservedWatts
+                                        > MAX_MARGIN_FRACTION * Math.max(targetWatts, Math.abs(total.getWatts())))
                         .build();
     }
 }

@@ -32,14 +32,16 @@ record DevicePools(
         Availability availability,
         RoaringBitmap unused,
         RoaringBitmap reusable,
-        RoaringBitmap paused, RoaringBitmap lowered,
+        RoaringBitmap paused,
+        RoaringBitmap lowered,
         RoaringBitmap releasable,
         RoaringBitmap rotating,
         RoaringBitmap selected) {
     /** Returns the pools of an event that has selected no device. */
     static DevicePools createInitialPools(Strata strata, RandomizationUnits units, Availability availability) {
         var none = new RoaringBitmap();
-        return new DevicePools(strata, units, availability, availability.eligible(), none, none, none, none, none, none);
+        return new DevicePools(
+                strata, units, availability, availability.eligible(), none, none, none, none, none, none);
     }
 
     /** @param responses parallel to the strata */
@@ -51,14 +53,15 @@ record DevicePools(
             RoaringBitmap members = strata.getMembers(i);
             int holdoutCount = holdoutCounts[i];
             supplies.add(new StratumSupply(
-                    RoaringBitmap.andCardinality(members, selected),
-                    RoaringBitmap.andCardinality(members, unused) - holdoutCount,
-                    RoaringBitmap.andCardinality(members, reusable),
-                    holdoutCount,
-                    reserveCounts[i],
-                    responses.get(i).getYieldWatts(),
-                    strata.isRecentlyUsed(i),
-                    strata.getBlockIndex(i)).withholdControls(lowered.isEmpty() ? 0 : RoaringBitmap.andCardinality(members, lowered)));
+                            RoaringBitmap.andCardinality(members, selected),
+                            RoaringBitmap.andCardinality(members, unused) - holdoutCount,
+                            RoaringBitmap.andCardinality(members, reusable),
+                            holdoutCount,
+                            reserveCounts[i],
+                            responses.get(i).getYieldWatts(),
+                            strata.isRecentlyUsed(i),
+                            strata.getBlockIndex(i))
+                    .withholdControls(lowered.isEmpty() ? 0 : RoaringBitmap.andCardinality(members, lowered)));
         }
         return new SupplyCurve(supplies, availability.isProvisional());
     }

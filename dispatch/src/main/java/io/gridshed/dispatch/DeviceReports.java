@@ -82,17 +82,19 @@ record DeviceReports(
 
     private boolean isUsable(int deviceIndex, long measurement) {
         return measurement != PowerMeasurement.UNKNOWN
-                && !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis, timeoutMillis); }
+                && !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis, timeoutMillis);
+    }
 
     /**
- * A slow meter may report its power later than {@code dueMillis}, but its device still sends keepalives, unless a connector speaks
- * for it. A late device that states the age of its power repeats that power at every keepalive.
- */
-private boolean isOverdue(int deviceIndex, long dueMillis, long maxSilenceMillis) {
-    return nowMillis > dueMillis
-            && (nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex)
-                    || (nowMillis - getHeardMillis(deviceIndex) > maxSilenceMillis && registry.getConnector(deviceIndex).isEmpty())
-                    || (Telemetry.findTelemetry(registry, deviceIndex) == Telemetry.LATE
-                            && observations.getPowerTimeMillis(deviceIndex) != DeviceObservations.NONE));
-}
+     * A slow meter may report its power later than {@code dueMillis}, but its device still sends keepalives, unless a connector speaks
+     * for it. A late device that states the age of its power repeats that power at every keepalive.
+     */
+    private boolean isOverdue(int deviceIndex, long dueMillis, long maxSilenceMillis) {
+        return nowMillis > dueMillis
+                && (nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex)
+                        || (nowMillis - getHeardMillis(deviceIndex) > maxSilenceMillis
+                                && registry.getConnector(deviceIndex).isEmpty())
+                        || (Telemetry.findTelemetry(registry, deviceIndex) == Telemetry.LATE
+                                && observations.getPowerTimeMillis(deviceIndex) != DeviceObservations.NONE));
+    }
 }

@@ -24,9 +24,9 @@ final class RoundControl {
     private static final double OFF_TARGET_STANDARD_ERRORS = 1;
 
     /** The center moves smaller parts of a share between cells. */
-private static final double UNFOLLOWED_FRACTION = 0.02;
+    private static final double UNFOLLOWED_FRACTION = 0.02;
 
-/** Ordinary outages of home links stay well below this share of the shed. */
+    /** Ordinary outages of home links stay well below this share of the shed. */
     private static final double SILENT_ALARM_FRACTION = 0.05;
 
     private final CellEvent event;
@@ -36,7 +36,7 @@ private static final double UNFOLLOWED_FRACTION = 0.02;
     private final long nowMillis;
     private final double targetWatts;
     private final double retainedWatts;
-private final double lostFraction;
+    private final double lostFraction;
     private final CommandedLoad load;
     private final RoundDecision decision;
     private final ControllerState.Builder controllerState;
@@ -55,7 +55,7 @@ private final double lostFraction;
         targetWatts = RoundSchedule.getAssignmentTargetWatts(
                 event.getSpec(), controllerState.getLeadMillis(), nowMillis, settings);
         retainedWatts = new TargetChanges(event, settings).computeRetainedWatts(nowMillis);
-double limitWatts = CommandedLoad.computeLimitWatts(event, nowMillis, settings);
+        double limitWatts = CommandedLoad.computeLimitWatts(event, nowMillis, settings);
         double maximumAllowanceWatts = CommandedLoad.computeRotationAllowanceWatts(
                 event.getSpec(),
                 (double) event.getSpec().getTargetWatts(),
@@ -113,10 +113,11 @@ double limitWatts = CommandedLoad.computeLimitWatts(event, nowMillis, settings);
     }
 
     /** Returns whether the minimum on and off times keep the shed from a target that amends have changed. */
-boolean isLimitedByAmends() {
-    return retainedWatts > UNFOLLOWED_FRACTION * targetWatts
-            || (measurement.getShortfallWatts() > UNFOLLOWED_FRACTION * targetWatts && !inputs.pools().lowered().isEmpty());
-}
+    boolean isLimitedByAmends() {
+        return retainedWatts > UNFOLLOWED_FRACTION * targetWatts
+                || (measurement.getShortfallWatts() > UNFOLLOWED_FRACTION * targetWatts
+                        && !inputs.pools().lowered().isEmpty());
+    }
 
     private void controlShed(ShedEstimate estimate) {
         var controller = new FeedbackController(
@@ -188,9 +189,11 @@ boolean isLimitedByAmends() {
         // every round.
         double distantWatts = decision.getRotatingWatts(inputs.settling()::getDistantReleaseFraction);
         double requestedWatts = targetWatts - decision.getAdjustmentWatts() - distantWatts;
-double correctionWatts = controller.getCorrectionWatts(requestedWatts, inputs.eventHours());
-if (correctionWatts < 0) {
-decision.releaseWatts(-Math.min(0, controller.getCorrectionWatts(requestedWatts + retainedWatts, inputs.eventHours()))); }
+        double correctionWatts = controller.getCorrectionWatts(requestedWatts, inputs.eventHours());
+        if (correctionWatts < 0) {
+            decision.releaseWatts(
+                    -Math.min(0, controller.getCorrectionWatts(requestedWatts + retainedWatts, inputs.eventHours())));
+        }
         return correctionWatts > 0
                 && !RoundSchedule.isHandingOver(event)
                 && decision.addWatts(correctionWatts, load, headroomWatts);
@@ -208,8 +211,10 @@ decision.releaseWatts(-Math.min(0, controller.getCorrectionWatts(requestedWatts 
             expectedWatts += inputs.samples().get(i).countPossiblyCurtailed()
                     * inputs.responses().get(i).additionWatts();
         }
-        double surplusWatts =
-                Math.min(expectedWatts, previous.getTargetWatts()) - targetWatts - retainedWatts + decision.getAdjustmentWatts();
+        double surplusWatts = Math.min(expectedWatts, previous.getTargetWatts())
+                - targetWatts
+                - retainedWatts
+                + decision.getAdjustmentWatts();
         if (previous.getTargetWatts() > targetWatts && surplusWatts > 0) {
             decision.releaseWatts(surplusWatts);
         } else if (event.controllerState().getHasDeferredAdditions()) {

@@ -1,6 +1,5 @@
 package io.gridshed.dispatch;
 
-import io.gridshed.proto.dispatch.DispatchAlarm;
 import io.gridshed.cellstate.CellEvent;
 import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.CommandTimes;
@@ -19,6 +18,7 @@ import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.RoundEntry;
 import io.gridshed.proto.dispatch.CapacityQuote;
 import io.gridshed.proto.dispatch.ControllerState;
+import io.gridshed.proto.dispatch.DispatchAlarm;
 import io.gridshed.proto.dispatch.EventDesign;
 import io.gridshed.proto.forecast.CapacityForecast;
 import io.gridshed.proto.observation.EventAggregate;
@@ -259,8 +259,9 @@ public final class RoundPlanner {
                 .setControllerState(control.getControllerState())
                 .setMeasurement(control.getMeasurement());
         if (control.isLimitedByAmends() && state.isAtLeastVersion7()) {
-round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED); }
-// A selection that precedes this time by more than the appliances' lead has been postponed.
+            round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED);
+        }
+        // A selection that precedes this time by more than the appliances' lead has been postponed.
         boolean isPostponed =
                 RoundSchedule.getSelectionMillis(spec) - inputs.learnedState().getLeadMillis() > nowMillis;
         if ((!hasSelection || isPostponed) && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {

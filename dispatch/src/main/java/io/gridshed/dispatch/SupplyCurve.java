@@ -49,12 +49,21 @@ public final class SupplyCurve {
                     blockIndex);
         }
 
-    /** Returns this supply without up to {@code deviceCount} devices from the end of the tiers beyond four fifths. */
-StratumSupply withholdControls(int deviceCount) {
-    int fromReserveCount = Math.min(deviceCount, reserveCount);
-    int fromUnusedCount = Math.min(deviceCount - fromReserveCount, unusedCount - countUnusedUpTo(SECOND_TIER_FRACTION));
-    return new StratumSupply(selectedCount, unusedCount - fromUnusedCount, reusableCount, holdoutCount + fromUnusedCount, reserveCount - fromReserveCount, yieldWatts, isRecentlyUsed, blockIndex);
-}
+        /** Returns this supply without up to {@code deviceCount} devices from the end of the tiers beyond four fifths. */
+        StratumSupply withholdControls(int deviceCount) {
+            int fromReserveCount = Math.min(deviceCount, reserveCount);
+            int fromUnusedCount =
+                    Math.min(deviceCount - fromReserveCount, unusedCount - countUnusedUpTo(SECOND_TIER_FRACTION));
+            return new StratumSupply(
+                    selectedCount,
+                    unusedCount - fromUnusedCount,
+                    reusableCount,
+                    holdoutCount + fromUnusedCount,
+                    reserveCount - fromReserveCount,
+                    yieldWatts,
+                    isRecentlyUsed,
+                    blockIndex);
+        }
 
         int getPoolCount() {
             return selectedCount + unusedCount + holdoutCount;

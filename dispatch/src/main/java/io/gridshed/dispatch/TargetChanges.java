@@ -59,8 +59,13 @@ final class TargetChanges {
             } else if (dipStart != null
                     && change.isAmend()
                     && change.timeMillis() - dipStart.timeMillis() < minimumOnMillis
-                    && nowMillis - change.timeMillis() < settings.minimumOffTime().toMillis()) {
-                holdMillis = Math.max(holdMillis, change.timeMillis() - dipStart.timeMillis() + settings.roundInterval().toMillis());
+                    && nowMillis - change.timeMillis()
+                            < settings.minimumOffTime().toMillis()) {
+                holdMillis = Math.max(
+                        holdMillis,
+                        change.timeMillis()
+                                - dipStart.timeMillis()
+                                + settings.roundInterval().toMillis());
                 maxRiseWatts = Math.max(maxRiseWatts, Math.min(change.watts(), dipStart.previousWatts()) - troughWatts);
             }
         }
@@ -76,7 +81,8 @@ final class TargetChanges {
     boolean followsDecrease(long timeMillis) {
         return changes.reversed().stream()
                 .dropWhile(change -> change.timeMillis() > timeMillis)
-                .takeWhile(change -> timeMillis - change.timeMillis() < settings.minimumOffTime().toMillis())
+                .takeWhile(change -> timeMillis - change.timeMillis()
+                        < settings.minimumOffTime().toMillis())
                 .anyMatch(change -> change.isAmend() && change.isDecrease());
     }
 }

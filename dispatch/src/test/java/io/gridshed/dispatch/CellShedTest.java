@@ -1,7 +1,5 @@
 package io.gridshed.dispatch;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.gridshed.dispatch.PlannerFixture.RATED_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -11,6 +9,8 @@ import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.observation.TelemetryValue;
 import io.gridshed.protocol.message.DeviceType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CellShedTest {
     private static final int DEVICE_COUNT = 100;
@@ -61,24 +61,26 @@ class CellShedTest {
     }
 
     @ParameterizedTest
-@CsvSource({"0, false", "3900, true"})
-void isUncertainIfItsMarginIsLarge(int noiseWatts, boolean isUncertain) {
-    region.enrollDevices(DEVICE_COUNT, (device, _) -> device.setDeviceType(DeviceType.EV_CHARGER.ordinal()));
-    region.advanceRound(DEVICE_COUNT);
-    region.dispatchEvent(region.createSpec("E1", 20, 50));
-    for (int round = 0; round < 6; round++) {
-        region.advanceRound(0);
-        for (int index = 0; index < DEVICE_COUNT; index++) {
-            region.reportPower(index, region.isCurtailed(index) ? 0 : RATED_WATTS + (index % 2 == 0 ? noiseWatts : -noiseWatts));
+    @CsvSource({"0, false", "3900, true"})
+    void isUncertainIfItsMarginIsLarge(int noiseWatts, boolean isUncertain) {
+        region.enrollDevices(DEVICE_COUNT, (device, _) -> device.setDeviceType(DeviceType.EV_CHARGER.ordinal()));
+        region.advanceRound(DEVICE_COUNT);
+        region.dispatchEvent(region.createSpec("E1", 20, 50));
+        for (int round = 0; round < 6; round++) {
+            region.advanceRound(0);
+            for (int index = 0; index < DEVICE_COUNT; index++) {
+                region.reportPower(
+                        index,
+                        region.isCurtailed(index) ? 0 : RATED_WATTS + (index % 2 == 0 ? noiseWatts : -noiseWatts));
+            }
+            region.runRound("E1");
         }
-        region.runRound("E1");
+
+        TelemetryValue shed = CellShed.sumEvents(region.state.getEvents(), region.nowMillis, DispatchSettings.DEFAULT);
+
+        assertThat(shed.hasWatts()).isTrue();
+        assertThat(shed.getIsUncertain()).isEqualTo(isUncertain);
     }
-
-    TelemetryValue shed = CellShed.sumEvents(region.state.getEvents(), region.nowMillis, DispatchSettings.DEFAULT);
-
-    assertThat(shed.hasWatts()).isTrue();
-    assertThat(shed.getIsUncertain()).isEqualTo(isUncertain);
-}
 
     private Double findShedWatts() {
         TelemetryValue shed = CellShed.sumEvents(region.state.getEvents(), region.nowMillis, DispatchSettings.DEFAULT);

@@ -48,21 +48,22 @@ class DeviceReportsTest {
     }
 
     @Test
-void requiresKeepalivesOfASlowMeterWithoutAConnector() {
-    DeviceReports reports = createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 200);
+    void requiresKeepalivesOfASlowMeterWithoutAConnector() {
+        DeviceReports reports = createReports(DeviceRecord.newBuilder().setRefreshSeconds(300), 1000, 200);
 
-    assertThat(reports.isReporting(0)).isFalse();
-    assertThat(reports.isSilent(0)).isTrue();
+        assertThat(reports.isReporting(0)).isFalse();
+        assertThat(reports.isSilent(0)).isTrue();
 
-    reports.observations().recordContact(0, REPORT_MILLIS + 190_000);
+        reports.observations().recordContact(0, REPORT_MILLIS + 190_000);
 
-    assertThat(reports.isReporting(0)).isTrue();
-    assertThat(reports.isSilent(0)).isFalse();
-}
+        assertThat(reports.isReporting(0)).isTrue();
+        assertThat(reports.isSilent(0)).isFalse();
+    }
 
     @Test
     void requiresKeepalivesOfALateDeviceThatStatesTheAgeOfItsPower() {
-        DeviceReports reports = createReports(DeviceRecord.newBuilder().setConnector("cloud").setRefreshSeconds(900), 1000, 61);
+        DeviceReports reports =
+                createReports(DeviceRecord.newBuilder().setConnector("cloud").setRefreshSeconds(900), 1000, 61);
         assertThat(reports.isReporting(0)).isTrue();
         assertThat(reports.getPowerAgeMillis(0)).isEqualTo(450_000);
 

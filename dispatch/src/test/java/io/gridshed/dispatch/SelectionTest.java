@@ -275,13 +275,14 @@ class SelectionTest {
 
     @Test
     void quotesDevicesThatReportEveryFiveMinutesWhileTheySendKeepalives() {
-region.enrollDevices(120, (device, _) -> device.setRefreshSeconds(300));
-region.enrollDevices(50, 1);
-region.advanceRound(170);
-region.nowMillis += 290_000;
-IntStream.range(20, 170).forEach(index -> region.observations.recordContact(index, region.nowMillis));
+        region.enrollDevices(120, (device, _) -> device.setRefreshSeconds(300));
+        region.enrollDevices(50, 1);
+        region.advanceRound(170);
+        region.nowMillis += 290_000;
+        IntStream.range(20, 170).forEach(index -> region.observations.recordContact(index, region.nowMillis));
 
-assertThat(region.quoteCapacity(region.createSpec("E1", 1, ROUTINE)).getCandidateCount()).isEqualTo(100);
+        assertThat(region.quoteCapacity(region.createSpec("E1", 1, ROUTINE)).getCandidateCount())
+                .isEqualTo(100);
     }
 
     @Test

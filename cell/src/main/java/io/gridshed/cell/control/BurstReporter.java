@@ -23,7 +23,9 @@ public record BurstReporter(CommandBursts bursts) implements CellListener {
     @Override
     public void handleShadowChange(RoaringBitmap deviceIndexes) {
         if (deviceIndexes.cardinalityExceeds(MIN_COMMAND_COUNT)) {
-            bursts.startBurst(Comparators.min(MAX_DURATION, MIN_DURATION.plus(DURATION_PER_COMMAND.multipliedBy(deviceIndexes.getCardinality()))));
+            bursts.startBurst(Comparators.min(
+                    MAX_DURATION,
+                    MIN_DURATION.plus(DURATION_PER_COMMAND.multipliedBy(deviceIndexes.getCardinality()))));
         }
     }
 

@@ -55,8 +55,9 @@ public final class CellControlRpcService extends RegionControlServiceGrpc.Region
     private final CapacityQuoter quoter;
     private final RandomGenerator random;
     private final int readingIntervalSeconds;
-    private final ScanLimit ordinaryQuotes = new ScanLimit("quotes", Math.max(1, Runtime.getRuntime().availableProcessors() / 2), 1024);
-private final ScanLimit previews = new ScanLimit("previews", 1, 8);
+    private final ScanLimit ordinaryQuotes =
+            new ScanLimit("quotes", Math.max(1, Runtime.getRuntime().availableProcessors() / 2), 1024);
+    private final ScanLimit previews = new ScanLimit("previews", 1, 8);
     /** A read of a small event mostly waits for the other nodes. */
     private final ScanLimit forecasts = new ScanLimit("forecasts", 1, 4);
 
@@ -112,8 +113,12 @@ private final ScanLimit previews = new ScanLimit("previews", 1, 8);
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
         sendResponse(observer, () -> {
             awaitQuotableState();
-            if (EventPriorities.isPreview(spec)) { return previews.runScan(() -> quoter.quoteCapacity(spec)); }
-return EventPriorities.isEmergency(spec) ? quoter.quoteCapacity(spec) : ordinaryQuotes.runScan(() -> quoter.quoteCapacity(spec));
+            if (EventPriorities.isPreview(spec)) {
+                return previews.runScan(() -> quoter.quoteCapacity(spec));
+            }
+            return EventPriorities.isEmergency(spec)
+                    ? quoter.quoteCapacity(spec)
+                    : ordinaryQuotes.runScan(() -> quoter.quoteCapacity(spec));
         });
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.cell.dispatch;
 
-import io.gridshed.server.node.CommandBursts;
 import io.gridshed.cell.control.CapacityQuoter;
 import io.gridshed.cell.control.CellControl;
 import io.gridshed.cell.control.ControlPlane;
@@ -22,6 +21,7 @@ import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.dispatch.CapacityQuote;
 import io.gridshed.proto.forecast.CapacityForecast;
 import io.gridshed.proto.observation.TelemetryValue;
+import io.gridshed.server.node.CommandBursts;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.task.Signal;
@@ -251,7 +251,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             runtime.getWaiter().sleepFor(POLL_INTERVAL);
         }
         CommandBursts.PROCESS.awaitTurn();
-CapacityQuote previousQuote = planner.getStandingQuote();
+        CapacityQuote previousQuote = planner.getStandingQuote();
         int deviceCount = Math.min(MAX_WARM_UP_DEVICE_COUNT, planner.refreshSurvey(control.getRegionTimeMillis()));
         CapacityQuote quote = planner.getStandingQuote();
         if (quote != previousQuote) {

@@ -1,10 +1,10 @@
 package io.gridshed.cell.readings;
 
-import io.gridshed.server.node.CommandBursts;
 import io.gridshed.cell.control.ControlPlane;
 import io.gridshed.dispatch.observation.CellObservations;
 import io.gridshed.registry.device.DeviceRegistry;
 import io.gridshed.registry.time.TimeSource;
+import io.gridshed.server.node.CommandBursts;
 import io.gridshed.server.readings.proto.FaultyMeterList;
 import io.gridshed.server.readings.proto.FaultyMeterRequest;
 import io.gridshed.server.readings.proto.MeterServiceGrpc;
@@ -76,9 +76,13 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
         boolean isDue = survey == null || startNanos - surveyEndNanos >= getPauseNanos(historyIndex);
         polledIndex = readingsIndex;
         if (isDue && !CommandBursts.PROCESS.isPaused()) {
-            
+
             MeterSurvey result = MeterSurveyor.surveyMeters(
-                    control.getState().getRegistry(), readings, readingsIndex, nowMillis, CommandBursts.PROCESS::awaitTurn);
+                    control.getState().getRegistry(),
+                    readings,
+                    readingsIndex,
+                    nowMillis,
+                    CommandBursts.PROCESS::awaitTurn);
             observations.local().setDisqualifiedDevices(result.copyDisqualifiedDevices());
             observations.local().setDevicesWithHistory(result.copyDevicesWithHistory());
             surveyedIndex = readingsIndex;

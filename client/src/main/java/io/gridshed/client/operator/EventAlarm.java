@@ -25,8 +25,9 @@ public enum EventAlarm {
     DEAD_METERS(
             DispatchAlarm.DISPATCH_ALARM_DEAD_METERS,
             "many thermostats never report running while the others mostly run, so the true shed may be far above the measured one"),
-TARGET_NOT_FOLLOWED(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED,
-"the target changes faster than devices may switch, so brief decreases are not followed, and the shed can rise only to the target less the shortfall");
+    TARGET_NOT_FOLLOWED(
+            DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED,
+            "the target changes faster than devices may switch, so brief decreases are not followed, and the shed can rise only to the target less the shortfall");
 
     private final DispatchAlarm stored;
     private final String description;

@@ -1,9 +1,9 @@
 package io.gridshed.replication.consensus;
 
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
-import com.google.common.base.Ticker;
 
 /**
  * Decides pre-votes just after a leader has fallen silent: a voter grants one only to a candidate that precedes it, by a longer log
@@ -27,7 +27,7 @@ public final class PreVoteOrder {
     public record Voter(String nodeId, LogPosition lastEntry) {}
 
     public PreVoteOrder(Duration electionTimeout, Ticker ticker) {
-this.ticker = ticker;
+        this.ticker = ticker;
         this.electionTimeout = electionTimeout;
     }
 
@@ -46,7 +46,8 @@ this.ticker = ticker;
 
     /** Returns whether this voter leaves the election to a preceding candidate, with which it would split the vote. */
     public boolean isDeferring(Duration silence) {
-        return isOrdered(silence) && lastGrantNanos.stream().anyMatch(nanos -> ticker.read() - nanos < silence.toNanos());
+        return isOrdered(silence)
+                && lastGrantNanos.stream().anyMatch(nanos -> ticker.read() - nanos < silence.toNanos());
     }
 
     /** Returns whether pre-votes follow this order, so that repeating one disturbs no other candidate. */

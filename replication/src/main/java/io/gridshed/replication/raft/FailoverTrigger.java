@@ -1,9 +1,9 @@
 package io.gridshed.replication.raft;
 
 import com.google.common.collect.Comparators;
-import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.consensus.ReplicaView;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,10 +39,16 @@ final class FailoverTrigger {
     private final ReplicaView replica;
     private final Supplier<Timestamp> leaderContactTime;
     private final PreVoteOrder preVoteOrder;
-private final Duration electionTimeout;
+    private final Duration electionTimeout;
     private Timestamp refreshDueTime = Timestamp.currentTime();
 
-    FailoverTrigger(LogOptions options, RaftServer server, ReplicaView replica, Supplier<Timestamp> leaderContactTime, PreVoteOrder preVoteOrder) { this.preVoteOrder = preVoteOrder;
+    FailoverTrigger(
+            LogOptions options,
+            RaftServer server,
+            ReplicaView replica,
+            Supplier<Timestamp> leaderContactTime,
+            PreVoteOrder preVoteOrder) {
+        this.preVoteOrder = preVoteOrder;
         this.options = options;
         this.server = server;
         this.replica = replica;
@@ -64,7 +70,10 @@ private final Duration electionTimeout;
                 replica.getMembers().stream().filter(LogPeer::isVoter).toList();
         int rank = voters.stream()
                 .filter(voter -> !leader.equals(Optional.of(voter)))
-                .map(LogPeer::nodeId).sorted().toList().indexOf(options.nodeId());
+                .map(LogPeer::nodeId)
+                .sorted()
+                .toList()
+                .indexOf(options.nodeId());
         if (leader.isEmpty() || rank < 0) {
             return electionTimeout;
         }
@@ -79,24 +88,25 @@ private final Duration electionTimeout;
             return remaining;
         }
         Duration stagger = electionTimeout.dividedBy(STAGGER_DIVISOR);
-if (!preVoteOrder.isDeferring(getSilence())
-        && requestPreVotes(voters).tryAcquire(voters.size() / 2, getPreVoteTimeout().toMillis(), TimeUnit.MILLISECONDS)
-        && !preVoteOrder.isDeferring(getSilence())) {
-    startElection(leader.get());
-    return electionTimeout;
-}
-// The other voters can have heard the leader up to a heartbeat later.
-return preVoteOrder.isOrdered(getSilence()) ? stagger.dividedBy(2) : electionTimeout;
-}
+        if (!preVoteOrder.isDeferring(getSilence())
+                && requestPreVotes(voters)
+                        .tryAcquire(voters.size() / 2, getPreVoteTimeout().toMillis(), TimeUnit.MILLISECONDS)
+                && !preVoteOrder.isDeferring(getSilence())) {
+            startElection(leader.get());
+            return electionTimeout;
+        }
+        // The other voters can have heard the leader up to a heartbeat later.
+        return preVoteOrder.isOrdered(getSilence()) ? stagger.dividedBy(2) : electionTimeout;
+    }
 
-private Duration getSilence() {
-    return Duration.ofMillis(leaderContactTime.get().elapsedTimeMs());
-}
+    private Duration getSilence() {
+        return Duration.ofMillis(leaderContactTime.get().elapsedTimeMs());
+    }
 
-/** A silent voter never answers, so a refusal shows only by this timeout. It grows with the silence, for slow links. */
-private Duration getPreVoteTimeout() {
-    return Comparators.min(getSilence().minus(electionTimeout), electionTimeout.dividedBy(2));
-}
+    /** A silent voter never answers, so a refusal shows only by this timeout. It grows with the silence, for slow links. */
+    private Duration getPreVoteTimeout() {
+        return Comparators.min(getSilence().minus(electionTimeout), electionTimeout.dividedBy(2));
+    }
 
     /** Returns a semaphore that gets one permit per granted pre-vote. A voter with a live leader grants none. */
     private Semaphore requestPreVotes(List<LogPeer> voters) {

@@ -1,10 +1,10 @@
 package io.gridshed.replication.raft;
 
-import io.gridshed.replication.consensus.PreVoteOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import io.gridshed.replication.consensus.ElectionDeadline;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.consensus.VoteFilter;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ import org.apache.ratis.util.Timestamp;
 final class GuardedTransport implements ServerFactory {
     private final GrpcFactory grpcFactory;
     private final VoteFilter voteFilter;
-private final PreVoteOrder preVoteOrder;
+    private final PreVoteOrder preVoteOrder;
     private final ElectionDeadline electionDeadline;
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
@@ -42,13 +42,16 @@ private final PreVoteOrder preVoteOrder;
 
     GuardedTransport(
             GrpcFactory grpcFactory,
-            VoteFilter voteFilter, PreVoteOrder preVoteOrder, ElectionDeadline electionDeadline,
+            VoteFilter voteFilter,
+            PreVoteOrder preVoteOrder,
+            ElectionDeadline electionDeadline,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
             Supplier<PeerClient> peers,
             Consumer<Throwable> fatalErrorHandler) {
         this.grpcFactory = grpcFactory;
-        this.voteFilter = voteFilter; this.preVoteOrder = preVoteOrder;
+        this.voteFilter = voteFilter;
+        this.preVoteOrder = preVoteOrder;
         this.electionDeadline = electionDeadline;
         this.directory = directory;
         this.snapshots = snapshots;
@@ -85,7 +88,9 @@ private final PreVoteOrder preVoteOrder;
         return requireNonNull(leaderContactTime.get());
     }
 
-    PreVoteOrder getPreVoteOrder() { return preVoteOrder; }
+    PreVoteOrder getPreVoteOrder() {
+        return preVoteOrder;
+    }
 
     /** Returns one appender per follower while this replica leads. */
     List<FollowerAppender> getAppenders() {
@@ -98,7 +103,8 @@ private final PreVoteOrder preVoteOrder;
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        var inbound = new InboundGuard(server, voteFilter, serializer, directory, snapshots, leaderContactTime, preVoteOrder);
+        var inbound =
+                new InboundGuard(server, voteFilter, serializer, directory, snapshots, leaderContactTime, preVoteOrder);
         return new OutboundGuard(
                 grpcFactory.newRaftServerRpc(inbound), voteFilter, electionDeadline, directory, Ticker.systemTicker());
     }

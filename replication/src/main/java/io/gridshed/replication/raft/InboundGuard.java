@@ -1,15 +1,13 @@
 package io.gridshed.replication.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.protocol.RaftPeerId;
-import java.time.Duration;
-import java.util.Optional;
-import io.gridshed.replication.consensus.PreVoteOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.consensus.VoteFilter;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -20,7 +18,9 @@ import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
@@ -35,7 +35,7 @@ final class InboundGuard extends ForwardingRaftServer {
     private final SnapshotStore snapshots;
     private final AtomicReference<Timestamp> leaderContactTime;
     private final PreVoteOrder preVoteOrder;
-private final SoleVoterGuard soleVoterGuard;
+    private final SoleVoterGuard soleVoterGuard;
     private final Object voteLock = new Object();
 
     /** Answers a candidate that repeats its request, without another write. */
@@ -49,7 +49,10 @@ private final SoleVoterGuard soleVoterGuard;
             AppendSerializer serializer,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
-            AtomicReference<Timestamp> leaderContactTime, PreVoteOrder preVoteOrder) { super(server); this.preVoteOrder = preVoteOrder;
+            AtomicReference<Timestamp> leaderContactTime,
+            PreVoteOrder preVoteOrder) {
+        super(server);
+        this.preVoteOrder = preVoteOrder;
         this.voteFilter = voteFilter;
         this.serializer = serializer;
         this.directory = directory;
@@ -84,32 +87,39 @@ private final SoleVoterGuard soleVoterGuard;
             checkNoTermIsBeingWritten(request.getServerRequest(), request.getCandidateTerm());
         }
         Division division = getDivision(request.getServerRequest());
-if (isInitializing(division)) { return voteWhileInitializing(request); }
-Optional<RequestVoteReplyProto> ordered = request.getPreVote() ? decideOrderedPreVote(request, division) : Optional.empty();
-return ordered.isPresent() ? ordered.get() : server.requestVote(request);
-}
-
-private Optional<RequestVoteReplyProto> decideOrderedPreVote(RequestVoteRequestProto request, Division division) {
-    RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
-    TermIndex lastEntry = RatisTypes.getLastEntry(division, snapshots);
-    long term = division.getInfo().getCurrentTerm();
-    if (division.getInfo().isLeader()
-            || request.getCandidateTerm() != term
-            || lastEntry.getTerm() <= 0
-            || division.getRaftConf().getPeer(candidateId, RaftPeerRole.FOLLOWER) == null) {
-        return Optional.empty();
+        if (isInitializing(division)) {
+            return voteWhileInitializing(request);
+        }
+        Optional<RequestVoteReplyProto> ordered =
+                request.getPreVote() ? decideOrderedPreVote(request, division) : Optional.empty();
+        return ordered.isPresent() ? ordered.get() : server.requestVote(request);
     }
-    return preVoteOrder
-            .decidePreVote(
-                    new PreVoteOrder.Voter(server.getId().toString(), RatisTypes.toPosition(lastEntry)),
-                    new PreVoteOrder.Voter(candidateId.toString(), RatisTypes.toVoteRequest(request).candidateLastEntry()),
-                    Duration.ofMillis(requireNonNull(leaderContactTime.get()).elapsedTimeMs()))
-            .map(isGranted -> RequestVoteReplyProto.newBuilder()
-                    .setServerReply(RatisTypes.createReplyHeader(request.getServerRequest()).setSuccess(isGranted))
-                    .setTerm(term)
-                    .setLastEntry(lastEntry.toProto())
-                    .build());
-}
+
+    private Optional<RequestVoteReplyProto> decideOrderedPreVote(RequestVoteRequestProto request, Division division) {
+        RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        TermIndex lastEntry = RatisTypes.getLastEntry(division, snapshots);
+        long term = division.getInfo().getCurrentTerm();
+        if (division.getInfo().isLeader()
+                || request.getCandidateTerm() != term
+                || lastEntry.getTerm() <= 0
+                || division.getRaftConf().getPeer(candidateId, RaftPeerRole.FOLLOWER) == null) {
+            return Optional.empty();
+        }
+        return preVoteOrder
+                .decidePreVote(
+                        new PreVoteOrder.Voter(server.getId().toString(), RatisTypes.toPosition(lastEntry)),
+                        new PreVoteOrder.Voter(
+                                candidateId.toString(),
+                                RatisTypes.toVoteRequest(request).candidateLastEntry()),
+                        Duration.ofMillis(
+                                requireNonNull(leaderContactTime.get()).elapsedTimeMs()))
+                .map(isGranted -> RequestVoteReplyProto.newBuilder()
+                        .setServerReply(RatisTypes.createReplyHeader(request.getServerRequest())
+                                .setSuccess(isGranted))
+                        .setTerm(term)
+                        .setLastEntry(lastEntry.toProto())
+                        .build());
+    }
 
     private static boolean isInitializing(Division division) {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;

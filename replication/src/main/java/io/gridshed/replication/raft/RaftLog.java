@@ -1,10 +1,9 @@
 package io.gridshed.replication.raft;
 
-import com.google.common.base.Ticker;
-import io.gridshed.replication.consensus.PreVoteOrder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.replication.AppliedEntry;
@@ -22,6 +21,7 @@ import io.gridshed.replication.consensus.CheckpointProposer;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.LogPosition;
 import io.gridshed.replication.consensus.Members;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.consensus.ProposalTracker;
 import io.gridshed.replication.consensus.QuorumBarrier;
 import io.gridshed.replication.consensus.ReachabilityProbe;
@@ -194,7 +194,9 @@ public final class RaftLog implements ReplicatedLog {
                 parameters, (builder, _) -> builder.addService(peerService).intercept(callerFilter));
         transport = new GuardedTransport(
                 new GrpcFactory(parameters),
-                voteFilter, new PreVoteOrder(options.tuning().electionTimeout(), Ticker.systemTicker()), new ElectionDeadline(
+                voteFilter,
+                new PreVoteOrder(options.tuning().electionTimeout(), Ticker.systemTicker()),
+                new ElectionDeadline(
                         options.tuning().electionTimeout().multipliedBy(2),
                         SuspendAwareTicker.SYSTEM,
                         new LocalCandidacy()),
@@ -456,7 +458,8 @@ public final class RaftLog implements ReplicatedLog {
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
             timerThread.execute(this::updateLeadership);
-            new FailoverTrigger(options, server, replica, transport::getLeaderContactTime, transport.getPreVoteOrder()).watchLeader();
+            new FailoverTrigger(options, server, replica, transport::getLeaderContactTime, transport.getPreVoteOrder())
+                    .watchLeader();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (IOException | ExecutionException | RuntimeException e) {

@@ -1,13 +1,13 @@
 package io.gridshed.replication.raft;
 
-import io.gridshed.replication.consensus.LogPosition;
-import com.google.common.base.Ticker;
-import io.gridshed.replication.consensus.PreVoteOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
+import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.consensus.ReplicaView;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.nio.file.Path;
@@ -39,12 +39,20 @@ class FailoverTriggerTest {
     /** Followers act 10 minutes apart, so the test's own run time has no effect. */
     private static final Duration LONG_ELECTION_TIMEOUT = Duration.ofMinutes(100);
 
-private final PreVoteOrder preVoteOrder = new PreVoteOrder(LONG_ELECTION_TIMEOUT, Ticker.systemTicker());
+    private final PreVoteOrder preVoteOrder = new PreVoteOrder(LONG_ELECTION_TIMEOUT, Ticker.systemTicker());
 
     private final List<StartLeaderElectionRequestProto> elections = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource({"n0, 105, 0", "n0, 115, 1", "n2, 115, 0", "n2, 125, 1", "n4, 135, 0", "n4, 145, 1", "n1, 999, 0", "n5, 999, 0"
+    @CsvSource({
+        "n0, 105, 0",
+        "n0, 115, 1",
+        "n2, 115, 0",
+        "n2, 125, 1",
+        "n4, 135, 0",
+        "n4, 145, 1",
+        "n1, 999, 0",
+        "n5, 999, 0"
     })
     void startsElectionsInTheOrderOfTheFollowers(String nodeId, int silenceMinutes, int expectedElectionCount)
             throws InterruptedException {
@@ -71,25 +79,29 @@ private final PreVoteOrder preVoteOrder = new PreVoteOrder(LONG_ELECTION_TIMEOUT
     }
 
     @ParameterizedTest
-@CsvSource({"n0, 10, true", "n3, 11, true", "n3, 10, false", "n0, 9, false"})
-void grantsAndDefersOnlyToAPrecedingCandidate(String candidateId, long candidateIndex, boolean isPreceding) throws InterruptedException {
-    Duration silence = LONG_ELECTION_TIMEOUT.multipliedBy(2);
+    @CsvSource({"n0, 10, true", "n3, 11, true", "n3, 10, false", "n0, 9, false"})
+    void grantsAndDefersOnlyToAPrecedingCandidate(String candidateId, long candidateIndex, boolean isPreceding)
+            throws InterruptedException {
+        Duration silence = LONG_ELECTION_TIMEOUT.multipliedBy(2);
 
-    assertThat(preVoteOrder.decidePreVote(createVoter("n2", 10), createVoter(candidateId, candidateIndex), silence)).contains(isPreceding);
-    checkLeader("n2", LONG_ELECTION_TIMEOUT, silence, Set.of("n0", "n3", "n4"));
+        assertThat(preVoteOrder.decidePreVote(createVoter("n2", 10), createVoter(candidateId, candidateIndex), silence))
+                .contains(isPreceding);
+        checkLeader("n2", LONG_ELECTION_TIMEOUT, silence, Set.of("n0", "n3", "n4"));
 
-    assertThat(elections).hasSize(isPreceding ? 0 : 1);
-}
+        assertThat(elections).hasSize(isPreceding ? 0 : 1);
+    }
 
-@ParameterizedTest
-@CsvSource({"99", "300"})
-void leavesPreVotesToRatisBeforeAndAfterTheOrderedPeriod(int silenceMinutes) {
-    assertThat(preVoteOrder.decidePreVote(createVoter("n2", 10), createVoter("n0", 10), Duration.ofMinutes(silenceMinutes))).isEmpty();
-}
+    @ParameterizedTest
+    @CsvSource({"99", "300"})
+    void leavesPreVotesToRatisBeforeAndAfterTheOrderedPeriod(int silenceMinutes) {
+        assertThat(preVoteOrder.decidePreVote(
+                        createVoter("n2", 10), createVoter("n0", 10), Duration.ofMinutes(silenceMinutes)))
+                .isEmpty();
+    }
 
-private static PreVoteOrder.Voter createVoter(String nodeId, long lastIndex) {
-    return new PreVoteOrder.Voter(nodeId, new LogPosition(1, lastIndex));
-}
+    private static PreVoteOrder.Voter createVoter(String nodeId, long lastIndex) {
+        return new PreVoteOrder.Voter(nodeId, new LogPosition(1, lastIndex));
+    }
 
     private void checkLeader(String nodeId, Duration electionTimeout, Duration silence, Set<String> grantingNodeIds)
             throws InterruptedException {
@@ -105,7 +117,8 @@ private static PreVoteOrder.Voter createVoter(String nodeId, long lastIndex) {
                 _ -> LogOptions.CallerSite.SAME,
                 _ -> {});
         Timestamp contactTime = Timestamp.currentTime().addTimeMs(-silence.toMillis());
-        new FailoverTrigger(options, createServer(grantingNodeIds), new FixedReplicaView(), () -> contactTime, preVoteOrder)
+        new FailoverTrigger(
+                        options, createServer(grantingNodeIds), new FixedReplicaView(), () -> contactTime, preVoteOrder)
                 .checkLeader();
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.replication.raft;
 
-import io.gridshed.replication.consensus.PreVoteOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -9,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.FakeCandidacy;
 import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.PreVoteOrder;
 import io.gridshed.replication.consensus.RestartRule;
 import io.gridshed.replication.consensus.VoteFilter;
 import java.io.IOException;
@@ -79,7 +79,8 @@ class GuardTest {
                 new AppendSerializer(),
                 directory,
                 new SnapshotStore(directory.getGroupDirectory()),
-                new AtomicReference<>(Timestamp.currentTime()), new PreVoteOrder(ELECTION_TIMEOUT, ticker));
+                new AtomicReference<>(Timestamp.currentTime()),
+                new PreVoteOrder(ELECTION_TIMEOUT, ticker));
         outbound = new OutboundGuard(
                 createFake(RaftServerRpc.class),
                 filter,

@@ -1,13 +1,13 @@
 package io.gridshed.server.http;
 
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.FilterOutputStream;
-import io.gridshed.server.node.CommandBursts;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.server.node.CommandBursts;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -36,27 +36,35 @@ final class RequestAdmission {
     /** Returns {@code route} with a handler that waits for its turn, or fails with status 429. */
     Route limitRoute(Route route) {
         Limit limit = findLimit(route);
-        if (limit == null) { return route; }
-return route.withHandler(limit.wrapHandler(limit.equals(exports) ? (request, output) -> route.handler().handleRequest(request, new BackgroundOutput(output)) : route.handler())); }
+        if (limit == null) {
+            return route;
+        }
+        return route.withHandler(limit.wrapHandler(
+                limit.equals(exports)
+                        ? (request, output) -> route.handler().handleRequest(request, new BackgroundOutput(output))
+                        : route.handler()));
+    }
 
-/** Makes any large response wait during a burst of commands, whatever its handler does. */
-private static final class BackgroundOutput extends FilterOutputStream {
-    private static final int BYTES_PER_TURN = 256 * 1024;
+    /** Makes any large response wait during a burst of commands, whatever its handler does. */
+    private static final class BackgroundOutput extends FilterOutputStream {
+        private static final int BYTES_PER_TURN = 256 * 1024;
 
-    private long turnBytes;
+        private long turnBytes;
 
-    BackgroundOutput(OutputStream output) { super(output); }
+        BackgroundOutput(OutputStream output) {
+            super(output);
+        }
 
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-        out.write(bytes, offset, length);
-        turnBytes += length;
-        if (turnBytes >= BYTES_PER_TURN) {
-            turnBytes = 0;
-            CommandBursts.PROCESS.awaitTurn();
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+            turnBytes += length;
+            if (turnBytes >= BYTES_PER_TURN) {
+                turnBytes = 0;
+                CommandBursts.PROCESS.awaitTurn();
+            }
         }
     }
-}
 
     private @Nullable Limit findLimit(Route route) {
         Permission permission = route.requiredPermission();

@@ -1,8 +1,8 @@
 package io.gridshed.server.http;
 
-import io.gridshed.server.node.CommandBursts;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
+import io.gridshed.server.node.CommandBursts;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -28,16 +28,19 @@ public final class ScanThrottle {
         Iterator<T> elements = source.iterator();
         return Streams.stream(new AbstractIterator<List<T>>() {
                     private boolean hasMore = true;
-private boolean isFirstSlice = true;
+                    private boolean isFirstSlice = true;
 
                     @Override
                     protected @Nullable List<T> computeNext() {
                         if (!hasMore) {
                             return endOfData();
                         }
-                        if (!isFirstSlice) { CommandBursts.PROCESS.awaitTurn(); }
-isFirstSlice = false;
-List<T> matches = new ArrayList<>(); hasMore = runSlice(() -> scanSlice(elements, isMatch, matches));
+                        if (!isFirstSlice) {
+                            CommandBursts.PROCESS.awaitTurn();
+                        }
+                        isFirstSlice = false;
+                        List<T> matches = new ArrayList<>();
+                        hasMore = runSlice(() -> scanSlice(elements, isMatch, matches));
                         return matches;
                     }
                 })

@@ -17,8 +17,6 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
     /** Runs each task on the thread that submits it, as a deterministic simulation needs. */
     public static final BackgroundWorkers DIRECT = new BackgroundWorkers(Runnable::run, 1);
 
-    
-
     /** Lets the workers continue while a consumer waits for the oldest item. */
     private static final int ITEMS_PER_THREAD = 4;
 
@@ -31,9 +29,11 @@ public final class BackgroundWorkers implements Executor, ParallelMapper {
     }
 
     /** The threads are daemons, and end when they have been idle for a minute. */
-    public static BackgroundWorkers createPool(int threadCount) { return createPool(threadCount, CommandBursts.PROCESS); }
+    public static BackgroundWorkers createPool(int threadCount) {
+        return createPool(threadCount, CommandBursts.PROCESS);
+    }
 
-static BackgroundWorkers createPool(int threadCount, CommandBursts bursts) {
+    static BackgroundWorkers createPool(int threadCount, CommandBursts bursts) {
         ThreadFactory threads =
                 Thread.ofPlatform().name("background-", 0).daemon().factory();
         var pool = new ThreadPoolExecutor(
@@ -47,7 +47,12 @@ static BackgroundWorkers createPool(int threadCount, CommandBursts bursts) {
                     task.run();
                 }));
         pool.allowCoreThreadTimeOut(true);
-        return new BackgroundWorkers(task -> pool.execute(() -> { bursts.awaitTurn(); task.run(); }), threadCount);
+        return new BackgroundWorkers(
+                task -> pool.execute(() -> {
+                    bursts.awaitTurn();
+                    task.run();
+                }),
+                threadCount);
     }
 
     public int getThreadCount() {

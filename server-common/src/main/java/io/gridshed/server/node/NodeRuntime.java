@@ -30,8 +30,10 @@ public interface NodeRuntime extends TaskThreads {
 
     BackgroundWorkers getBackgroundWorkers();
 
-/** Returns where the node reports its bursts. By default, no work waits for them. */
-default CommandBursts getCommandBursts() { return new CommandBursts(Ticker.systemTicker()); }
+    /** Returns where the node reports its bursts. By default, no work waits for them. */
+    default CommandBursts getCommandBursts() {
+        return new CommandBursts(Ticker.systemTicker());
+    }
 
     /** See {@link RecordStorage#createOnDisk}. */
     RecordStorage createRecordStorage(Path directory);

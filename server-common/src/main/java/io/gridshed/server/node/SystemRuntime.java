@@ -76,7 +76,9 @@ final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
-public CommandBursts getCommandBursts() { return CommandBursts.PROCESS; }
+    public CommandBursts getCommandBursts() {
+        return CommandBursts.PROCESS;
+    }
 
     @Override
     public ArchiveLimits getArchiveLimits() {

@@ -14,8 +14,10 @@ public enum WorkPriority {
      */
     COMMANDS(4),
 
-    /** Everything else: results, payment runs, exports, searches, meter surveys and compaction. */
-    BACKGROUND(19);
+    /** Everything else: results, payment runs, exports, searches, meter surveys and compaction. A starved thread delays the
+     * safepoints of the whole JVM, so this is not the lowest value.
+     */
+    BACKGROUND(10);
 
     private final int niceIncrement;
 

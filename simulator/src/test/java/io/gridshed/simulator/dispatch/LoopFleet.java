@@ -142,13 +142,13 @@ record LoopFleet(
         return DeviceType.THERMOSTAT;
     }
 
-static LoopFleet fromName(String name, long seed) {
-return switch (name) {
-case "physical" -> PHYSICAL;
-case "statistical" -> STATISTICAL;
-case "constant" -> CONSTANT;
-case "steady" -> STEADY;
-default -> FieldFleet.createVariant(name, seed);
-};
-}
+    static LoopFleet fromName(String name, long seed) {
+        return switch (name) {
+            case "physical" -> PHYSICAL;
+            case "statistical" -> STATISTICAL;
+            case "constant" -> CONSTANT;
+            case "steady" -> STEADY;
+            default -> FieldFleet.createVariant(name, seed);
+        };
+    }
 }

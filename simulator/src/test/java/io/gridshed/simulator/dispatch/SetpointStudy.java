@@ -24,7 +24,8 @@ final class SetpointStudy {
         int intervalSeconds = Integer.parseInt(arguments[3]);
         double maxChange = Double.parseDouble(arguments[4]);
         int changeCount = Integer.parseInt(arguments[5]) / intervalSeconds;
-        double[] targetWatts = drawTargets(Double.parseDouble(arguments[6]) * deviceCount, maxChange, changeCount, seed);
+        double[] targetWatts =
+                drawTargets(Double.parseDouble(arguments[6]) * deviceCount, maxChange, changeCount, seed);
         var verified = new VerifiedLoop(LoopFleet.fromName(arguments[0], seed), deviceCount, seed);
         ClosedLoop loop = verified.loop;
         int endSeconds = START_SECONDS + changeCount * intervalSeconds;
@@ -40,10 +41,14 @@ final class SetpointStudy {
             System.out.printf("%.0f ", 100 * error);
         }
         loop.runUntil(endSeconds + changeCount * intervalSeconds / 10 + 600);
-        VerifiedLoop.Comparison result = verified.verifyEvents(300, MeterSource.DEVICES, UnaryOperator.identity()).getFirst();
+        VerifiedLoop.Comparison result = verified.verifyEvents(300, MeterSource.DEVICES, UnaryOperator.identity())
+                .getFirst();
         System.out.printf(
                 "%nlast_minute_mean_error=%.3f selected_fraction=%.2f verified_ratio=%.3f interval=%.3f..%.3f%n",
-                IntStream.range(0, changeCount).mapToDouble(index -> Math.abs(errors[index])).average().orElseThrow(),
+                IntStream.range(0, changeCount)
+                        .mapToDouble(index -> Math.abs(errors[index]))
+                        .average()
+                        .orElseThrow(),
                 (double) event.selectedDevices().getCardinality() / deviceCount,
                 result.totals().shedWh() / result.trueShedWh(),
                 result.totals().shedLowWh() / result.trueShedWh(),
@@ -64,9 +69,11 @@ final class SetpointStudy {
     }
 
     /** Starts the emergency, and returns at the end of the last target's interval. */
-    static void followTargets(ClosedLoop loop, int intervalSeconds, int targetCount, int endSeconds, IntToDoubleFunction getTargetWatts) {
+    static void followTargets(
+            ClosedLoop loop, int intervalSeconds, int targetCount, int endSeconds, IntToDoubleFunction getTargetWatts) {
         loop.runUntil(START_SECONDS);
-        loop.submitEvent(loop.createSpec(EVENT_ID, getTargetWatts.applyAsDouble(0), START_SECONDS, endSeconds).setPriority(EMERGENCY_PRIORITY));
+        loop.submitEvent(loop.createSpec(EVENT_ID, getTargetWatts.applyAsDouble(0), START_SECONDS, endSeconds)
+                .setPriority(EMERGENCY_PRIORITY));
         for (int index = 1; index < targetCount; index++) {
             loop.runUntil(START_SECONDS + index * intervalSeconds);
             loop.amendTarget(EVENT_ID, getTargetWatts.applyAsDouble(index));

@@ -25,7 +25,8 @@ class SetpointTest {
         assertThat(getMeasurement().getAlarmsList()).contains(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED);
         assertThat(getEvent().selectedDevices().getCardinality()).isLessThan(DEVICE_COUNT * 2 / 5);
         loop.runUntil(START_SECONDS + 181);
-        assertThat(loop.getTrueShedWatts(START_SECONDS + 160, START_SECONDS + 180)).isCloseTo(0.9 * targetWatts, withinPercentage(5));
+        assertThat(loop.getTrueShedWatts(START_SECONDS + 160, START_SECONDS + 180))
+                .isCloseTo(0.9 * targetWatts, withinPercentage(5));
         assertThat(getMeasurement().getAlarmsList()).doesNotContain(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED);
     }
 
@@ -36,8 +37,10 @@ class SetpointTest {
 
         SetpointStudy.followTargets(loop, 40, ratios.length, 3600, index -> targetWatts * ratios[index]);
 
-        assertThat(loop.getTrueShedWatts(START_SECONDS + 60, START_SECONDS + 70)).isLessThan(0.95 * targetWatts);
-        assertThat(loop.getTrueShedWatts(START_SECONDS + 140, START_SECONDS + 150)).isLessThan(0.7 * targetWatts);
+        assertThat(loop.getTrueShedWatts(START_SECONDS + 60, START_SECONDS + 70))
+                .isLessThan(0.95 * targetWatts);
+        assertThat(loop.getTrueShedWatts(START_SECONDS + 140, START_SECONDS + 150))
+                .isLessThan(0.7 * targetWatts);
     }
 
     @Test
@@ -52,12 +55,18 @@ class SetpointTest {
         assertThat(highWatts - getMeasurement().getShortfallWatts()).isCloseTo(trueWatts, withinPercentage(10));
         assertThat(getMeasurement().getAlarmsList()).contains(DispatchAlarm.DISPATCH_ALARM_TARGET_NOT_FOLLOWED);
         loop.runUntil(START_SECONDS + 601);
-        assertThat(loop.getTrueShedWatts(START_SECONDS + 580, START_SECONDS + 600)).isCloseTo(highWatts, withinPercentage(5));
+        assertThat(loop.getTrueShedWatts(START_SECONDS + 580, START_SECONDS + 600))
+                .isCloseTo(highWatts, withinPercentage(5));
     }
 
     private double quoteCapacityWatts() {
         loop.runUntil(START_SECONDS);
-        return loop.quoteCapacity(loop.createSpec(EVENT_ID, 1, START_SECONDS, 3600).build()).values().iterator().next().getCapacityWatts();
+        return loop.quoteCapacity(
+                        loop.createSpec(EVENT_ID, 1, START_SECONDS, 3600).build())
+                .values()
+                .iterator()
+                .next()
+                .getCapacityWatts();
     }
 
     private CellEvent getEvent() {

@@ -1,6 +1,5 @@
 package io.gridshed.cell.readings.store;
 
-import io.gridshed.server.node.WorkPriority;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
@@ -12,7 +11,7 @@ import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.StoredFiles;
-import io.gridshed.server.node.ThreadPriorities;
+import io.gridshed.server.node.WorkPriority;
 import io.gridshed.settlement.readings.ReadingBlock;
 import io.gridshed.settlement.readings.ReadingFlags;
 import io.gridshed.settlement.readings.ReadingGrid;
@@ -59,7 +58,6 @@ public final class SegmentStore implements ReadingStore {
     private static final int RESERVE_DIVISOR = 20;
     private static final long MIN_RESERVE_BYTES = 128L << 20;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
-
 
     private final Path directory;
     private final ReadingGrid grid;
