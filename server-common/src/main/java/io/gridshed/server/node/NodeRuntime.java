@@ -1,6 +1,5 @@
 package io.gridshed.server.node;
 
-import com.google.common.base.Ticker;
 import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
@@ -30,10 +29,8 @@ public interface NodeRuntime extends TaskThreads {
 
     BackgroundWorkers getBackgroundWorkers();
 
-    /** Returns where the node reports its bursts. By default, no work waits for them. */
-    default CommandBursts getCommandBursts() {
-        return new CommandBursts(Ticker.systemTicker());
-    }
+    /** Returns where the node reports its bursts of commands. */
+    CommandBursts getCommandBursts();
 
     /** See {@link RecordStorage#createOnDisk}. */
     RecordStorage createRecordStorage(Path directory);

@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.client.auth.Principal;
@@ -17,6 +18,7 @@ import io.gridshed.server.http.Problems;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.BackgroundWorkers;
+import io.gridshed.server.node.CommandBursts;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
@@ -149,6 +151,12 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     @Override
     public final BackgroundWorkers getBackgroundWorkers() {
         return BackgroundWorkers.DIRECT;
+    }
+
+    /** No work waits for these, so the result of a seed does not depend on the real time. */
+    @Override
+    public final CommandBursts getCommandBursts() {
+        return new CommandBursts(Ticker.systemTicker());
     }
 
     @Override
