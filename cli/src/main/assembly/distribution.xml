@@ -30,6 +30,11 @@
   </fileSets>
   <files>
     <file>
+      <source>${project.build.directory}/licenses/THIRD-PARTY.txt</source>
+      <outputDirectory/>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
       <source>src/main/distribution/bin/gridshed</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>

@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: "An event, amend or cancel has not reached {{ $labels.region }}."
           runbook: a-region-is-cut-off
+      - alert: GridshedSlowReach
+        expr: max by (region, command) (increase(gridshed_reach_seconds_count[10m]) - ignoring (le) increase(gridshed_reach_seconds_bucket{le="60.0"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.command }} did not reach 95% of its online devices in {{ $labels.region }} within 60 s."
+          runbook: a-command-is-slow
       - alert: GridshedRegistryChangeUndelivered
         expr: min by (region) (gridshed_center_region_pending_changes) > 0
         for: 10m

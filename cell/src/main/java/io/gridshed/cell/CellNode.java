@@ -6,9 +6,11 @@ import io.gridshed.cell.control.CellConnectorService;
 import io.gridshed.cell.control.CellControl;
 import io.gridshed.cell.control.CellRevocations;
 import io.gridshed.cell.control.ConnectorFence;
+import io.gridshed.cell.control.ConnectorRestartRoute;
 import io.gridshed.cell.control.EquipmentReleases;
 import io.gridshed.cell.dispatch.RoundScheduler;
 import io.gridshed.cell.observation.CellQueryExecutor;
+import io.gridshed.cell.observation.ReachMonitor;
 import io.gridshed.cell.readings.CellReadings;
 import io.gridshed.cell.readings.ReadingsArchiveRules;
 import io.gridshed.cell.readings.UploadRelay;
@@ -105,6 +107,7 @@ public final class CellNode {
                     readings.getLog(),
                     resultStore);
             closer.register(results::close);
+            closer.register(ReachMonitor.startMonitor(context, control, observations)::close);
             services.addAll(readings.createServices());
             services.add(results.getService());
             logs.put(LogKind.READINGS.getLogName(), readings.getLog());
@@ -138,6 +141,7 @@ public final class CellNode {
         adapters.startRpcServer(context, connectorHub, services, closer);
 
         routes.addAll(regionApi.createRoutes());
+        routes.add(ConnectorRestartRoute.createRoute(connectorHub, control.getAuditRecorder()));
         closer.register(
                 TopologyFollower.startFollower(context, () -> state.getHeader().getTopology(), logs)::close);
         return new RunningNode.OperatorApi(

@@ -9,14 +9,20 @@ import java.io.IOException;
 import java.net.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import okhttp3.Dns;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the connector processes of a cluster whether they are ready. */
 public final class ConnectorMonitor {
+    /** @param startedAt identifies the process. One of 0.3.0 does not report it. */
+    public record Status(boolean isReady, @Nullable Instant startedAt) {}
+
     private final OkHttpClient client;
 
     public ConnectorMonitor(Path authorityFile) {
@@ -40,15 +46,24 @@ public final class ConnectorMonitor {
     }
 
     private Readiness probeProcess(ConnectorProcessConfig process) {
+        return findStatus(process)
+                .map(status -> status.isReady() ? Readiness.READY : Readiness.NOT_READY)
+                .orElse(Readiness.UNREACHABLE);
+    }
+
+    /** Returns nothing if the process does not answer. */
+    public Optional<Status> findStatus(ConnectorProcessConfig process) {
         var request = new Request.Builder()
                 .url("https://" + HostAndPort.fromParts(process.publicHost(), process.getStatusPort())
                         + "/health/ready")
                 .header("Connection", "close")
                 .build();
         try (var response = client.newCall(request).execute()) {
-            return response.isSuccessful() ? Readiness.READY : Readiness.NOT_READY;
+            String startedAt = response.header(StatusServer.START_TIME_HEADER);
+            return Optional.of(
+                    new Status(response.isSuccessful(), startedAt == null ? null : Instant.parse(startedAt)));
         } catch (IOException _) {
-            return Readiness.UNREACHABLE;
+            return Optional.empty();
         }
     }
 }

@@ -16,6 +16,7 @@ import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.gateway.mqtt.MqttTransport;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.server.RunningNode.ExitReason;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.task.TaskRunner;
@@ -28,6 +29,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
@@ -40,6 +42,8 @@ public final class ConnectorProcess implements Closeable {
 
     private final Closer closer = Closer.create();
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    private final CompletableFuture<ExitReason> exitReason = new CompletableFuture<>();
 
     private ConnectorProcess() {}
 
@@ -70,6 +74,11 @@ public final class ConnectorProcess implements Closeable {
             process.close();
             throw e;
         }
+    }
+
+    /** Returns a future that completes when the process should exit. */
+    public CompletableFuture<ExitReason> getExitReason() {
+        return exitReason;
     }
 
     public PrometheusMeterRegistry getMetrics() {
@@ -106,6 +115,7 @@ public final class ConnectorProcess implements Closeable {
                 () -> monitor.probeProcesses(otherProcesses),
                 SystemTimeSource.INSTANCE,
                 metrics);
+        var _ = link.getRestartRequest().thenRun(() -> exitReason.complete(ExitReason.RESTART));
         Gauge.builder("gridshed.connector.attached.devices", link::getAttachedDeviceCount)
                 .register(metrics);
         Gauge.builder("gridshed.connector.serving.nodes", link::getServingNodeCount)

@@ -9,6 +9,7 @@ import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.link.ConnectorLink;
+import io.gridshed.server.node.SystemTimeSource;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.net.InetSocketAddress;
 
 /** Serves a process's readiness and metrics over HTTPS. Neither names a device, so neither needs a token. */
 final class StatusServer {
+    static final String START_TIME_HEADER = "Gridshed-Started-At";
+
     private StatusServer() {}
 
     static Closeable startServer(
@@ -37,7 +40,9 @@ final class StatusServer {
                 new HttpsConfigurator(KeyFiles.createServerContext(files.certificateFile(), files.keyFile())));
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/metrics", exchange -> sendText(exchange, 200, metrics.scrape()));
+        String startedAt = SystemTimeSource.INSTANCE.getInstant().toString();
         server.createContext("/health/ready", exchange -> {
+            exchange.getResponseHeaders().set(START_TIME_HEADER, startedAt);
             int nodeCount = link.getServingNodeCount();
             sendText(exchange, nodeCount > 0 ? 200 : 503, "serving_node_count=" + nodeCount + "\n");
         });

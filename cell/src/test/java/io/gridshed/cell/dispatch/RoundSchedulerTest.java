@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.cell.control.FakeControlPlane;
+import io.gridshed.cell.observation.ReachMonitor;
 import io.gridshed.cellstate.CellEvent;
 import io.gridshed.cellstate.selection.RoundCompactor;
 import io.gridshed.dispatch.DispatchSettings;
@@ -26,13 +27,18 @@ import io.gridshed.proto.cell.RoundEntry;
 import io.gridshed.proto.cell.SetEpoch;
 import io.gridshed.proto.observation.ObservationAnswer;
 import io.gridshed.server.node.NodeRuntime;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +98,45 @@ class RoundSchedulerTest {
         control.applyEntry(control.createEntry()
                 .setEventSpec(SPEC.toBuilder().setRevision(2).setTargetWatts(300_000)));
         assertThat(awaitRound(3).assignedDevices().getCardinality()).isEqualTo(300);
+    }
+
+    @Test
+    void measuresTheReachOfOnlineDevicesAndEndsAfterTheTarget() {
+        var metrics = new SimpleMeterRegistry();
+        var monitor = new ReachMonitor(
+                PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT),
+                metrics,
+                Tags.empty());
+        Timer eventTimer = metrics.timer("gridshed.reach", "command", "event");
+        Timer cancelTimer = metrics.timer("gridshed.reach", "command", "cancel");
+        monitor.runOnce(START_MILLIS);
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        int[] devices = awaitRound(1).assignedDevices().toArray();
+        scheduler.close();
+        IntConsumer confirmCommand = position -> observations.recordConfirmation(
+                devices[position], control.getState().getShadows().getCommandIndex(devices[position]));
+
+        IntStream.of(devices).forEach(deviceIndex -> observations.recordContact(deviceIndex, START_MILLIS));
+        IntStream.range(0, 189).forEach(confirmCommand);
+        monitor.runOnce(START_MILLIS + 1000);
+        confirmCommand.accept(189);
+        monitor.runOnce(START_MILLIS + 2000);
+        monitor.runOnce(START_MILLIS + 3000);
+        assertThat(eventTimer.count()).isOne();
+        assertThat(eventTimer.totalTime(TimeUnit.SECONDS)).isEqualTo(2);
+
+        // Half of the devices have gone offline, and a tenth of the others never confirm the cancel.
+        control.nowMillis = START_MILLIS + 100_000;
+        IntStream.range(0, 100).forEach(position -> observations.recordContact(devices[position], control.nowMillis));
+        control.applyEntry(control.createEntry()
+                .setEventSpec(SPEC.toBuilder().setRevision(2).setIsCancelled(true)));
+        IntStream.range(0, 90).forEach(confirmCommand);
+        monitor.runOnce(control.nowMillis + 60_000);
+        assertThat(cancelTimer.count()).isZero();
+        monitor.runOnce(control.nowMillis + 61_000);
+        assertThat(cancelTimer.totalTime(TimeUnit.SECONDS)).isEqualTo(61);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.gridshed.cli.cluster;
 
 import io.gridshed.cli.operator.Converters;
+import java.time.Duration;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that take a node out of its site, as a picocli mixin. */
@@ -18,5 +20,9 @@ final class DrainOptions {
             converter = Converters.Seconds.class,
             description =
                     "The longest wait for a site's other nodes, for a drain, and for a node's return (default: 5m).")
-    long timeoutSeconds = 300;
+    private long timeoutSeconds = 300;
+
+    StepWaiter createWaiter(String processId, Consumer<String> progressListener) {
+        return new StepWaiter(processId, Duration.ofSeconds(timeoutSeconds), progressListener);
+    }
 }

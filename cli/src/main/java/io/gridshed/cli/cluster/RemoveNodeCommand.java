@@ -7,7 +7,6 @@ import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.http.NodeInfo;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
@@ -44,13 +43,13 @@ final class RemoveNodeCommand extends TopologyChangeCommand {
         ClusterConfig newConfig = config.withNodes(
                 config.nodes().stream().filter(other -> !other.equals(node)).toList());
         PrintWriter progress = command.commandLine().getErr();
+        StepWaiter waiter = options.createWaiter(nodeId, progress::println);
         try (var monitor = new ClusterMonitor(directory, config);
-                var drainer = new NodeDrainer(directory, node, monitor, options, progress::println)) {
-            NodeInfo answer = monitor.getNodes(List.of(nodeId)).get(nodeId);
-            if (answer != null && ClusterMonitor.getSiteLog(answer).isReady()) {
-                var _ = drainer.drainNode(newConfig, () -> false);
+                var drainer = new NodeDrainer(directory, node, monitor, options.margin, waiter)) {
+            if (monitor.getProcessState(nodeId).hasCaughtUp()) {
+                drainer.drainNode(newConfig, () -> false);
             } else {
-                progress.println(nodeId + ": It is not running, or has not caught up, so it is not drained.");
+                waiter.reportProgress("It is not running, or has not caught up, so it is not drained.");
                 drainer.awaitMargin(newConfig, () -> false);
             }
             OperationResponse response = TopologyPublisher.publishTopology(directory, newConfig);
@@ -60,7 +59,7 @@ final class RemoveNodeCommand extends TopologyChangeCommand {
                 printOutcome(response, "Keep " + nodeId + " running until its site has the new topology.");
                 return ExitStatus.PENDING;
             }
-            awaitRemovalFromLogs(directory, newConfig.getVoters(node.site()), drainer);
+            awaitRemovalFromLogs(directory, newConfig.getVoters(node.site()), waiter);
             new NodeProcesses(directory, config.nodes().size()).stopNodes(List.of(nodeId));
             printOutcome(
                     response,
@@ -70,16 +69,16 @@ final class RemoveNodeCommand extends TopologyChangeCommand {
                                     FaultTolerance.computeTolerance(newConfig.getVoters(node.site()), _ -> true)
                                             .formatSummary(node.site())));
             return ChangeCommand.getExitStatus(response.outcome());
-        } catch (NodeDrainer.StoppedException e) {
+        } catch (StepWaiter.StoppedException e) {
             progress.println(e.getMessage());
             return directory.readConfig().findNode(nodeId).isPresent() ? ExitStatus.FAILURE : ExitStatus.PENDING;
         }
     }
 
-    private void awaitRemovalFromLogs(ClusterDirectory directory, List<NodeConfig> voters, NodeDrainer drainer)
-            throws NodeDrainer.StoppedException {
+    private void awaitRemovalFromLogs(ClusterDirectory directory, List<NodeConfig> voters, StepWaiter waiter)
+            throws StepWaiter.StoppedException {
         try (var client = OperatorClient.connectToSite(directory, voters, OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
-            drainer.waitUntilNoObstacle(
+            waiter.waitUntilNoObstacle(
                     () -> client
                             .sendRequest(
                                     ApiRequest.createRequest("GET", LogRoutes.MEMBERS_PATH), LogRoutes.Members.class)

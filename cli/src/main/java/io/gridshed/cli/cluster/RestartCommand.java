@@ -3,10 +3,12 @@ package io.gridshed.cli.cluster;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.process.ClusterMonitor;
+import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.cli.process.ProcessState;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.http.NodeInfo;
 import io.gridshed.files.format.Checks;
 import io.gridshed.files.format.Mappers;
 import io.gridshed.replication.DurableFiles;
@@ -15,10 +17,13 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,18 +34,19 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "restart",
         description = {
-            "Drain and restart the nodes, one of each site at a time. Exits with 1 at the first that does not return.",
-            "A node exits with status 75, and its supervisor must start it again. This command does so for those of"
+            "Drain and restart the nodes, and then the connector processes, one of each site at a time. Exits with 1 at"
+                    + " the first that does not return.",
+            "A process exits with status 75, and its supervisor must start it again. This command does so for those of"
                     + " 'cluster up'."
         })
 final class RestartCommand implements Callable<Integer> {
     private static final String PLAN_FILE_NAME = "restart-plan.yaml";
 
     /** The processes to replace. One that has been replaced by now, by whatever means, needs no restart. */
-    record Plan(List<PlannedNode> nodes) {}
+    record Plan(List<PlannedProcess> processes) {}
 
-    /** @param startedAt null for a node of 0.3.0, or one that did not answer */
-    record PlannedNode(String nodeId, @Nullable Instant startedAt) {}
+    /** @param startedAt null for a process of 0.3.0, or one that did not answer */
+    record PlannedProcess(String id, @Nullable Instant startedAt) {}
 
     @Spec
     private CommandSpec command;
@@ -54,7 +60,7 @@ final class RestartCommand implements Callable<Integer> {
     @Mixin
     private DrainOptions options;
 
-    @Option(names = "--resume", description = "Restart only the nodes that the last restart has left.")
+    @Option(names = "--resume", description = "Restart only the processes that the last restart has left.")
     private boolean shouldResume;
 
     @Option(names = "--json", description = "Print JSON.")
@@ -68,47 +74,49 @@ final class RestartCommand implements Callable<Integer> {
         PrintWriter progress = command.commandLine().getErr();
         RollingRestart.Report report;
         try (var monitor = new ClusterMonitor(directory, config)) {
-            List<NodeConfig> nodes = selection.selectNodes(config);
-            Map<String, NodeInfo> answers =
-                    monitor.getNodes(nodes.stream().map(NodeConfig::id).toList());
+            List<String> processIds = selectProcessIds(config);
+            Map<String, ProcessState> states = monitor.getProcessStates(processIds);
             if (shouldResume) {
-                nodes = selectRemainingNodes(nodes, answers, planFile);
+                processIds.retainAll(listRemainingIds(states, planFile));
             }
-            for (NodeConfig node : nodes) {
-                options.margin.checkSiteSize(config, node);
-            }
+            config.nodes().stream()
+                    .filter(node -> processIds.contains(node.id()))
+                    .forEach(node -> options.margin.checkSiteSize(config, node));
             if (!shouldResume) {
-                writePlan(nodes, answers, planFile);
+                writePlan(states, planFile);
             }
-            report = new RollingRestart(directory, config, monitor, options, progress::println).restartNodes(nodes);
+            report = new RollingRestart(directory, config, monitor, options, progress::println)
+                    .restartProcesses(processIds);
         }
         printReport(report);
         return report.failures().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
-    private static void writePlan(List<NodeConfig> nodes, Map<String, NodeInfo> answers, Path planFile)
-            throws IOException {
-        var plan = new Plan(nodes.stream()
-                .map(node -> new PlannedNode(
-                        node.id(),
-                        answers.containsKey(node.id()) ? answers.get(node.id()).startedAt() : null))
-                .toList());
-        DurableFiles.replaceFile(planFile, Mappers.YAML.writeValueAsBytes(plan));
+    /** A process of the kind {@code external} is the user's own program, and is left out. */
+    private List<String> selectProcessIds(ClusterConfig config) {
+        return Stream.concat(
+                        selection.selectNodes(config).stream().map(NodeConfig::id),
+                        selection.selectConnectorProcesses(config).keySet().stream()
+                                .map(ConnectorProcessConfig::id))
+                .filter(NodeProcesses.listProcessIds(config)::contains)
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    private static List<NodeConfig> selectRemainingNodes(
-            List<NodeConfig> nodes, Map<String, NodeInfo> answers, Path planFile) {
+    private static void writePlan(Map<String, ProcessState> states, Path planFile) throws IOException {
+        List<PlannedProcess> processes = new ArrayList<>();
+        states.forEach((id, state) -> processes.add(new PlannedProcess(id, state.startedAt())));
+        DurableFiles.replaceFile(planFile, Mappers.YAML.writeValueAsBytes(new Plan(processes)));
+    }
+
+    private static List<String> listRemainingIds(Map<String, ProcessState> states, Path planFile) {
         Checks.checkInput(Files.exists(planFile), "--resume needs an earlier restart, but " + planFile + " is missing");
-        List<String> remainingIds = Mappers.readYamlFile(planFile, Plan.class).nodes().stream()
+        return Mappers.readYamlFile(planFile, Plan.class).processes().stream()
                 .filter(planned -> {
-                    NodeInfo answer = answers.get(planned.nodeId());
-                    return answer == null
-                            || !answer.isReady()
-                            || Objects.equals(answer.startedAt(), planned.startedAt());
+                    ProcessState state = states.getOrDefault(planned.id(), ProcessState.UNREACHABLE);
+                    return !state.isReady() || Objects.equals(state.startedAt(), planned.startedAt());
                 })
-                .map(PlannedNode::nodeId)
+                .map(PlannedProcess::id)
                 .toList();
-        return nodes.stream().filter(node -> remainingIds.contains(node.id())).toList();
     }
 
     private void printReport(RollingRestart.Report report) throws IOException {
@@ -118,9 +126,9 @@ final class RestartCommand implements Callable<Integer> {
             return;
         }
         report.failures().forEach(output::println);
-        output.println("Restarted " + report.restartedNodes().size() + " nodes.");
-        if (!report.remainingNodeIds().isEmpty()) {
-            output.println("Remaining: " + String.join(", ", report.remainingNodeIds())
+        output.println("Restarted " + report.restartedProcesses().size() + " processes.");
+        if (!report.remainingIds().isEmpty()) {
+            output.println("Remaining: " + String.join(", ", report.remainingIds())
                     + ". Continue with 'gridshed cluster restart --resume'.");
         }
     }

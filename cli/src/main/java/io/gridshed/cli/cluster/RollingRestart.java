@@ -1,37 +1,47 @@
 package io.gridshed.cli.cluster;
 
-import io.gridshed.cli.cluster.NodeDrainer.StoppedException;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Functions;
+import com.google.common.collect.Multimaps;
+import io.gridshed.cell.control.ConnectorRestartRoute;
+import io.gridshed.cli.cluster.StepWaiter.StoppedException;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.cli.process.ProcessState;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.http.NodeInfo;
+import io.gridshed.client.http.DrainStatus;
 import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
-/** Restarts the nodes of each site one at a time, and all sites in parallel. After a failure, no further node exits. */
+/** Restarts the processes of each site one at a time, and all sites in parallel. After a failure, no further one exits. */
 final class RollingRestart {
-    /** @param downSeconds from the request to exit until the node was ready */
-    record RestartedNode(String nodeId, String site, long drainSeconds, long downSeconds) {}
+    /** @param downSeconds from the request to exit until the process was ready */
+    record RestartedProcess(
+            String id,
+            @JsonProperty("drain_s") long drainSeconds,
+            @JsonProperty("down_s") long downSeconds) {}
 
-    /** @param failures is empty if every node has restarted */
-    record Report(List<RestartedNode> restartedNodes, List<String> remainingNodeIds, List<String> failures) {}
+    /** @param failures is empty if every process has restarted */
+    record Report(List<RestartedProcess> restartedProcesses, List<String> remainingIds, List<String> failures) {}
 
     private final ClusterDirectory directory;
     private final ClusterConfig config;
@@ -39,7 +49,7 @@ final class RollingRestart {
     private final DrainOptions options;
     private final Consumer<String> progressListener;
     private final NodeProcesses processes;
-    private final List<RestartedNode> restartedNodes = new CopyOnWriteArrayList<>();
+    private final List<RestartedProcess> restartedProcesses = new CopyOnWriteArrayList<>();
     private final List<String> failures = new CopyOnWriteArrayList<>();
 
     RollingRestart(
@@ -56,33 +66,31 @@ final class RollingRestart {
         processes = new NodeProcesses(directory, config.nodes().size());
     }
 
-    Report restartNodes(List<NodeConfig> nodes) {
-        nodes.stream()
-                .collect(Collectors.groupingBy(NodeConfig::site, LinkedHashMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .map(siteNodes -> CompletableFuture.runAsync(
-                        () -> restartSite(siteNodes, nodes.size()), Thread::startVirtualThread))
+    /** @param processIds those of nodes and of connector processes */
+    Report restartProcesses(List<String> processIds) {
+        Multimaps.index(processIds, this::getSite).asMap().values().stream()
+                .map(siteIds -> CompletableFuture.runAsync(
+                        () -> restartSite(new ArrayList<>(siteIds), processIds.size()), Thread::startVirtualThread))
                 .toList()
                 .forEach(CompletableFuture::join);
-        List<String> remainingIds = nodes.stream().map(NodeConfig::id).collect(Collectors.toList());
-        restartedNodes.forEach(node -> remainingIds.remove(node.nodeId()));
-        return new Report(restartedNodes, remainingIds, failures);
+        List<String> remainingIds = new ArrayList<>(processIds);
+        restartedProcesses.forEach(process -> remainingIds.remove(process.id()));
+        return new Report(restartedProcesses, remainingIds, failures);
     }
 
-    private void restartSite(List<NodeConfig> nodes, int totalCount) {
-        List<NodeConfig> remainingNodes = new ArrayList<>(nodes);
+    private void restartSite(List<String> remainingIds, int totalCount) {
+        String id = remainingIds.getFirst();
         try {
-            while (!remainingNodes.isEmpty()) {
-                NodeConfig node = selectNextNode(remainingNodes);
-                RestartedNode result = restartNode(node);
-                remainingNodes.remove(node);
-                synchronized (restartedNodes) {
-                    restartedNodes.add(result);
-                    progressListener.accept("%s: Restarted, %d of %d. It drained for %d s and was down for %d s."
+            while (!remainingIds.isEmpty()) {
+                id = selectNextProcess(remainingIds);
+                StepWaiter waiter = options.createWaiter(id, progressListener);
+                RestartedProcess result = restartProcess(id, waiter);
+                remainingIds.remove(id);
+                synchronized (restartedProcesses) {
+                    restartedProcesses.add(result);
+                    waiter.reportProgress("Restarted, %d of %d. It drained for %d s and was down for %d s."
                             .formatted(
-                                    node.id(),
-                                    restartedNodes.size(),
+                                    restartedProcesses.size(),
                                     totalCount,
                                     result.drainSeconds(),
                                     result.downSeconds()));
@@ -90,96 +98,117 @@ final class RollingRestart {
             }
         } catch (StoppedException e) {
             failures.add(String.valueOf(e.getMessage()));
-        } catch (ProblemException | IOException e) {
-            failures.add(nodes.getFirst().site() + ": " + e.getMessage());
-        } catch (RuntimeException e) {
-            failures.add(e.toString());
-            throw e;
+        } catch (IOException | RuntimeException e) {
+            failures.add(id + ": " + e.getMessage());
         }
     }
 
-    /** Leaders come last, so that leadership moves seldom. A node that is down comes after them, since it cannot drain. */
-    private NodeConfig selectNextNode(List<NodeConfig> nodes) {
-        Map<String, NodeInfo> answers =
-                monitor.getNodes(nodes.stream().map(NodeConfig::id).toList());
-        return nodes.stream()
-                .min(Comparator.comparing((NodeConfig node) -> !hasCaughtUp(answers.get(node.id())))
-                        .thenComparing(node -> Optional.ofNullable(answers.get(node.id()))
-                                .map(answer -> ClusterMonitor.getSiteLog(answer).isLeader())
-                                .orElse(false))
-                        .thenComparing(node -> !isDraining(answers.get(node.id()))))
+    /**
+     * Nodes precede connector processes. One that is down cannot drain, and comes last. The leader follows the others, so
+     * that leadership moves once, and a node that is already draining precedes them.
+     */
+    private String selectNextProcess(List<String> ids) {
+        Function<String, ProcessState> getState = Functions.forMap(monitor.getProcessStates(ids));
+        return ids.stream()
+                .min(Comparator.comparing((String id) -> config.findNode(id).isEmpty())
+                        .thenComparing(id -> !getState.apply(id).hasCaughtUp())
+                        .thenComparing(id -> !getState.apply(id).isDraining())
+                        .thenComparing(id -> getState.apply(id).isLeader()))
                 .orElseThrow();
     }
 
-    private RestartedNode restartNode(NodeConfig node) throws StoppedException, IOException {
-        try (var drainer = new NodeDrainer(directory, node, monitor, options, progressListener)) {
-            drainer.waitUntilNoObstacle(
-                    () -> hasCaughtUp(findNode(node)) ? Optional.empty() : Optional.of("Waiting until it is ready."),
-                    this::isStopped);
-            NodeInfo previous = findNode(node);
-            boolean isLocal = processes.findProcess(node.id()).isPresent();
-            long startNanos = System.nanoTime();
-            boolean isDrained = drainer.drainNode(config, this::isStopped);
-            long exitNanos = System.nanoTime();
-            if (isDrained) {
-                drainer.requestRestart();
-            } else if (isLocal) {
-                processes.stopNodes(List.of(node.id()));
-            } else {
-                progressListener.accept(node.id() + ": Release 0.3.0 cannot restart itself. Restart its process now.");
-            }
-            if (isLocal) {
-                drainer.waitUntilNoObstacle(
-                        () -> processes.findProcess(node.id()).map(_ -> "Exiting."), () -> false);
-                processes.startNode(node.id(), /* isSupervised= */ false, List.of());
-            }
-            awaitReturn(node, previous, isLocal, drainer);
-            return new RestartedNode(
-                    node.id(),
-                    node.site(),
-                    Duration.ofNanos(exitNanos - startNanos).toSeconds(),
-                    Duration.ofNanos(System.nanoTime() - exitNanos).toSeconds());
+    private RestartedProcess restartProcess(String id, StepWaiter waiter) throws StoppedException, IOException {
+        var previous = new AtomicReference<>(ProcessState.UNREACHABLE);
+        waiter.waitUntilNoObstacle(
+                () -> {
+                    previous.set(monitor.getProcessState(id));
+                    return previous.get().hasCaughtUp() ? Optional.empty() : Optional.of("Waiting until it is ready.");
+                },
+                this::isStopped);
+        boolean isLocal = processes.findProcess(id).isPresent();
+        long startNanos = System.nanoTime();
+        prepareExit(id, waiter);
+        long exitNanos = System.nanoTime();
+        if (previous.get().startedAt() != null) {
+            requestExit(id, waiter);
+        } else if (isLocal) {
+            processes.stopNodes(List.of(id));
+        } else {
+            waiter.reportProgress("Release 0.3.0 cannot restart itself. Restart its process now.");
+        }
+        if (isLocal) {
+            waiter.waitUntilNoObstacle(() -> processes.findProcess(id).map(_ -> "Exiting."), () -> false);
+            processes.startNode(id, /* isSupervised= */ false, List.of());
+        }
+        awaitReturn(id, previous.get(), isLocal, waiter);
+        return new RestartedProcess(
+                id,
+                Duration.ofNanos(exitNanos - startNanos).toSeconds(),
+                Duration.ofNanos(System.nanoTime() - exitNanos).toSeconds());
+    }
+
+    private void prepareExit(String id, StepWaiter waiter) throws StoppedException {
+        Optional<NodeConfig> node = config.findNode(id);
+        if (node.isEmpty()) {
+            waiter.waitUntilNoObstacle(
+                    () -> options.margin.findConnectorShortfall(config, id, monitor), this::isStopped);
+            return;
+        }
+        try (var drainer = new NodeDrainer(directory, node.get(), monitor, options.margin, waiter)) {
+            drainer.drainNode(config, this::isStopped);
         }
     }
 
-    private void awaitReturn(NodeConfig node, @Nullable NodeInfo previous, boolean isLocal, NodeDrainer drainer)
+    /** Only the process's return shows whether a request without an answer has arrived. */
+    private void requestExit(String id, StepWaiter waiter) {
+        Optional<NodeConfig> node = config.findNode(id);
+        // A repeated request could reach the node's next process, which would refuse it.
+        try (var client = node.isPresent()
+                ? OperatorClient.connectToSite(directory, List.of(node.get()), Duration.ZERO)
+                : OperatorClient.connectToSite(directory, getSite(id))) {
+            String path = node.isPresent()
+                    ? DrainStatus.RESTART_PATH
+                    : ConnectorRestartRoute.PATH.replace("{process_id}", id);
+            var _ = client.sendRequest(ApiRequest.createRequest("POST", path), JsonNode.class);
+        } catch (ProblemException e) {
+            if (e.getProblem().status() < 500) {
+                throw e;
+            }
+            waiter.reportProgress(e.getProblem().detail());
+        }
+    }
+
+    private void awaitReturn(String id, ProcessState previous, boolean isLocal, StepWaiter waiter)
             throws StoppedException {
-        // A node of 0.3.0 does not say when it started.
-        var wasDown = new AtomicBoolean();
-        BooleanSupplier hasCrashed =
-                () -> isLocal && processes.findProcess(node.id()).isEmpty();
-        drainer.waitUntilNoObstacle(
+        var wasDown = new AtomicBoolean(isLocal);
+        BooleanSupplier hasCrashed = () -> isLocal && processes.findProcess(id).isEmpty();
+        waiter.waitUntilNoObstacle(
                 () -> {
-                    NodeInfo answer = findNode(node);
-                    wasDown.compareAndSet(false, !hasCaughtUp(answer));
-                    boolean hasReturned = answer != null
-                            && answer.isReady()
-                            && (!Objects.equals(answer.startedAt(), previous == null ? null : previous.startedAt())
-                                    || (answer.startedAt() == null && wasDown.get()));
-                    return hasReturned || hasCrashed.getAsBoolean()
+                    ProcessState state = monitor.getProcessState(id);
+                    wasDown.compareAndSet(false, !state.hasCaughtUp());
+                    boolean isNewProcess = !Objects.equals(state.startedAt(), previous.startedAt())
+                            || (state.startedAt() == null && wasDown.get());
+                    return (state.isReady() && isNewProcess) || hasCrashed.getAsBoolean()
                             ? Optional.empty()
                             : Optional.of("Waiting for its return.");
                 },
                 () -> false);
         if (hasCrashed.getAsBoolean()) {
             throw new StoppedException("%s: Stopped while starting. See %s, and then run 'gridshed cluster up'."
-                    .formatted(node.id(), processes.getLogFile(node.id())));
+                    .formatted(id, processes.getLogFile(id)));
         }
     }
 
-    private @Nullable NodeInfo findNode(NodeConfig node) {
-        return monitor.getNodes(List.of(node.id())).get(node.id());
+    private String getSite(String id) {
+        return config.findNode(id)
+                .map(NodeConfig::site)
+                .orElseGet(() -> ConnectorConfig.getByProcess(config.connectors(), id)
+                        .findProcess(id)
+                        .orElseThrow()
+                        .region());
     }
 
     private boolean isStopped() {
         return !failures.isEmpty();
-    }
-
-    private static boolean hasCaughtUp(@Nullable NodeInfo node) {
-        return node != null && ClusterMonitor.getSiteLog(node).isReady();
-    }
-
-    private static boolean isDraining(@Nullable NodeInfo node) {
-        return node != null && node.isDraining();
     }
 }

@@ -2,6 +2,8 @@ package io.gridshed.cli.cluster;
 
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.files.format.Checks;
 import java.util.List;
@@ -36,6 +38,23 @@ enum SiteMargin {
         return findShortfall(config.getVoters(node.site()), node, otherIds, monitor.listReadyIds(otherIds));
     }
 
+    /** Returns why a connector cannot spare a process now, if it cannot. Only {@link #ALL} waits for its other processes. */
+    Optional<String> findConnectorShortfall(ClusterConfig config, String processId, ClusterMonitor monitor) {
+        ConnectorConfig connector = ConnectorConfig.getByProcess(config.connectors(), processId);
+        List<String> missingIds =
+                connector
+                        .listProcesses(
+                                connector.findProcess(processId).orElseThrow().region())
+                        .stream()
+                        .map(ConnectorProcessConfig::id)
+                        .filter(id ->
+                                this == ALL && !monitor.getProcessState(id).isReady())
+                        .toList();
+        return missingIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of("Not ready: " + String.join(", ", missingIds) + ".");
+    }
+
     private static List<String> listOtherIds(ClusterConfig config, NodeConfig node) {
         return config.getSiteNodes(node.site()).stream()
                 .map(NodeConfig::id)
@@ -43,7 +62,7 @@ enum SiteMargin {
                 .toList();
     }
 
-    Optional<String> findShortfall(
+    private Optional<String> findShortfall(
             List<NodeConfig> voters, NodeConfig node, List<String> otherIds, List<String> readyIds) {
         List<String> missingIds =
                 otherIds.stream().filter(id -> !readyIds.contains(id)).toList();

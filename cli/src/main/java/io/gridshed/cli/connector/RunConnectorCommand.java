@@ -7,7 +7,6 @@ import io.gridshed.connector.ConnectorProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +36,6 @@ final class RunConnectorCommand implements Callable<Integer> {
         ClusterDirectory directory =
                 configFile == null ? dataDirectory.getClusterDirectory() : new ClusterDirectory(configFile);
         ConnectorProcess process = ConnectorProcess.startProcess(directory, processId);
-        return server.runUntilStopped(process, new CompletableFuture<>(), process.getMetrics(), "process=" + processId);
+        return server.runUntilStopped(process, process.getExitReason(), process.getMetrics(), "process=" + processId);
     }
 }

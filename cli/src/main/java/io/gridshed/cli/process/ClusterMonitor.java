@@ -1,6 +1,7 @@
 package io.gridshed.cli.process;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +36,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Asks the nodes of a cluster for their state. Thread-safe. */
 public final class ClusterMonitor implements AutoCloseable {
@@ -80,15 +81,44 @@ public final class ClusterMonitor implements AutoCloseable {
 
     /** Returns those of {@code ids} that name a node or connector process which is ready. */
     public List<String> listReadyIds(List<String> ids) {
-        return Stream.concat(
-                        getNodes(ids.stream().filter(clients::containsKey).toList()).values().stream()
-                                .filter(NodeInfo::isReady)
-                                .map(NodeInfo::nodeId),
-                        ConnectorConfig.listRunnableProcesses(config.connectors()).stream()
-                                .filter(process -> ids.contains(process.id())
-                                        && connectors.get().isReady(process))
-                                .map(ConnectorProcessConfig::id))
+        Map<String, ProcessState> states = getProcessStates(ids);
+        return ids.stream()
+                .filter(id -> Objects.requireNonNull(states.get(id)).isReady())
                 .toList();
+    }
+
+    /** Returns the state of each of {@code ids}, which name nodes or connector processes. */
+    public Map<String, ProcessState> getProcessStates(List<String> ids) {
+        Map<String, ProcessState> states = new HashMap<>(Maps.toMap(ids, _ -> ProcessState.UNREACHABLE));
+        getNodes(ids.stream().filter(clients::containsKey).toList())
+                .forEach((id, node) -> states.put(
+                        id,
+                        new ProcessState(
+                                node.isReady(),
+                                getSiteLog(node).isReady(),
+                                getSiteLog(node).isLeader(),
+                                node.isDraining(),
+                                node.startedAt())));
+        for (ConnectorProcessConfig process : ConnectorConfig.listRunnableProcesses(config.connectors())) {
+            if (ids.contains(process.id())) {
+                connectors
+                        .get()
+                        .findStatus(process)
+                        .ifPresent(status -> states.put(
+                                process.id(),
+                                new ProcessState(
+                                        status.isReady(),
+                                        status.isReady(),
+                                        /* isLeader= */ false,
+                                        /* isDraining= */ false,
+                                        status.startedAt())));
+            }
+        }
+        return states;
+    }
+
+    public ProcessState getProcessState(String id) {
+        return Objects.requireNonNull(getProcessStates(List.of(id)).get(id));
     }
 
     /** Returns why the last failed request to a node failed. */

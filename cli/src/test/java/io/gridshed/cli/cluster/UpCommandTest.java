@@ -8,6 +8,7 @@ import io.gridshed.cli.operator.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,7 +17,7 @@ class UpCommandTest {
     private Path directory;
 
     @Test
-    void startsRestoredRegionWhoseConnectorAwaitsTheRebuildAndRestartsALocalNode() throws IOException {
+    void startsRestoredRegionWhoseConnectorAwaitsTheRebuildAndRestartsLocalProcesses() throws IOException {
         try {
             runCommand("cluster up --regions north --center-nodes 1 --nodes-per-region 1 --base-port 0");
             runCommand("connector add relay --kind mqtt --process-count 1");
@@ -29,11 +30,14 @@ class UpCommandTest {
             runCommand("region rebuild north --old-nodes-retired --exemptions-reconciled");
             assertThat(runCommand("cluster up")).contains("relay-north-1 is ready");
 
-            Path processIdFile = directory.resolve("run/center-1.pid");
-            String processId = Files.readString(processIdFile);
-            assertThat(runCommand("cluster restart --site center --min-ready none"))
-                    .contains("center-1: Restarted");
-            assertThat(processIdFile).content().isNotEqualTo(processId);
+            List<Path> processIdFiles =
+                    List.of(directory.resolve("run/center-1.pid"), directory.resolve("run/relay-north-1.pid"));
+            List<String> processIds =
+                    List.of(Files.readString(processIdFiles.get(0)), Files.readString(processIdFiles.get(1)));
+            assertThat(runCommand("cluster restart --node center-1,relay-north-1 --min-ready none"))
+                    .contains("center-1: Restarted", "relay-north-1: Restarted");
+            assertThat(processIdFiles)
+                    .allSatisfy(file -> assertThat(file).content().isNotIn(processIds));
         } finally {
             runCommand("cluster down");
         }

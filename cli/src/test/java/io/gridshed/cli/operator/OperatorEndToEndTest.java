@@ -90,7 +90,7 @@ class OperatorEndToEndTest {
     }
 
     @Test
-    void exportsEveryMetricThatAnAlertRuleUses() throws IOException {
+    void exportsEveryMetricThatAnAlertRuleOrTheDashboardUses() throws IOException {
         var metrics = new StringBuilder();
         for (String site : List.of(ClusterConfig.CENTER, "north")) {
             try (var client = OperatorClient.connectToSite(cluster.directory, site)) {
@@ -102,7 +102,8 @@ class OperatorEndToEndTest {
             }
         }
         List<String> names = Pattern.compile("\\b(gridshed|jvm|process|disk)_\\w+")
-                .matcher(Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml")))
+                .matcher(Files.readString(Path.of("src/main/distribution/prometheus/alerts.yaml"))
+                        + Files.readString(Path.of("src/main/distribution/grafana/dashboard.json")))
                 .results()
                 .map(MatchResult::group)
                 .toList();

@@ -52,11 +52,17 @@ public final class ConnectorLink implements CellLink {
                 config.readingIntervalS(),
                 new AtomicLong(),
                 new LinkedHashMap<>(),
-                new LinkedHashMap<>());
+                new LinkedHashMap<>(),
+                new CompletableFuture<>());
         homeCell = new CellClient(region, ConnectorHub.listCellNodes(config.nodes()), context);
         context.cells().put(region, homeCell);
         enrollments = new EnrollmentPoller(homeCell, context);
         cutOffDetector = new CutOffDetector(probe);
+    }
+
+    /** Returns a future that completes when a node asks this process to exit. */
+    public CompletableFuture<Void> getRestartRequest() {
+        return context.restartRequest();
     }
 
     public void runOnce() {

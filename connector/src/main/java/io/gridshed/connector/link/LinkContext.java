@@ -2,6 +2,7 @@ package io.gridshed.connector.link;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,4 +19,5 @@ record LinkContext(
         int readingIntervalSeconds,
         AtomicLong numbers,
         Map<String, Attachment> attachments,
-        Map<String, CellClient> cells) {}
+        Map<String, CellClient> cells,
+        CompletableFuture<Void> restartRequest) {}

@@ -184,6 +184,9 @@ final class NodeConnection {
             sendFenceNumber = batch.getSendFenceNumber();
             nextHeartbeatMillis = Long.MIN_VALUE;
         }
+        if (batch.getShouldRestart()) {
+            context.restartRequest().complete(null);
+        }
         batch.getResponsesList().forEach(this::receiveResponse);
         if (batch.getNodesCount() > 0 && isServing) {
             topologyVersion = batch.getTopologyVersion();

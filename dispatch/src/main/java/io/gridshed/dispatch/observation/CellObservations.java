@@ -52,7 +52,18 @@ public record CellObservations(CellState state, DeviceObservations local, QueryE
         return sumHeardDevices(sinceMillis, sinceMillis).getDeviceCount();
     }
 
-    /** Returns that number, and the power of those devices at {@code nowMillis}. */
+    /** Like {@link #countHeardDevices(long)}, among {@code devices}. */
+    public int countHeardDevices(RoaringBitmap devices, long sinceMillis) {
+        ObservationQuery.Builder query = ObservationQuery.newBuilder()
+                .setTimeMillis(sinceMillis)
+                .setDevices(Bitmaps.encodeBitmap(devices))
+                .setCountHeardSinceMillis(sinceMillis);
+        return runQuery(query, ObservationAnswer::getDeviceCount).stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+    }
+
+    /** Returns the number for all devices, and the power of those devices at {@code nowMillis}. */
     public ObservationAnswer sumHeardDevices(long sinceMillis, long nowMillis) {
         var total = ObservationAnswer.newBuilder();
         for (ObservationAnswer answer : runQuery(

@@ -110,6 +110,13 @@ public final class ConnectorHub implements Worker {
                         Math::max));
     }
 
+    /** Asks a connected process to exit. Its next process has other sessions, and so is not asked. */
+    public void requestRestart(String processId) {
+        sessions.stream()
+                .filter(session -> session.getIdentity().processId().equals(processId))
+                .forEach(ConnectorSession::requestRestart);
+    }
+
     /** Returns the version of each process that is connected, by its identifier. */
     public Map<String, ProcessVersion> listProcessVersions() {
         Map<String, ProcessVersion> versions = new TreeMap<>();

@@ -56,6 +56,7 @@ public final class ConnectorSession implements DeviceLink {
     private volatile int attachedDeviceCount;
     private volatile long sendFenceNumber;
     private volatile boolean isClosed;
+    private volatile boolean shouldRestart;
     private volatile @Nullable ProcessVersion version;
 
     ConnectorSession(
@@ -121,6 +122,10 @@ public final class ConnectorSession implements DeviceLink {
         return false;
     }
 
+    void requestRestart() {
+        shouldRestart = true;
+    }
+
     ConnectorIdentity getIdentity() {
         return identity;
     }
@@ -176,8 +181,9 @@ public final class ConnectorSession implements DeviceLink {
         for (boolean isDue = isHeartbeatDue;
                 sample != null && (isDue || !responses.isEmpty()) && stream.isReady();
                 isDue = false) {
-            NodeBatch.Builder batch =
-                    header.toBuilder().setConnectorTimeMs(sample.computeLowerBoundMillis(headerNanos));
+            NodeBatch.Builder batch = header.toBuilder()
+                    .setShouldRestart(shouldRestart)
+                    .setConnectorTimeMs(sample.computeLowerBoundMillis(headerNanos));
             for (int byteCount = 0;
                     batch.getResponsesCount() < MAX_BATCH_RESPONSE_COUNT
                             && byteCount < MAX_BATCH_BYTES
