@@ -47,7 +47,7 @@ final class PagePass<T> implements AutoCloseable {
                 Integer firstPageIndex = claimRemotePage();
                 Thread.startVirtualThread(() -> callPeer(peer, firstPageIndex));
             }
-            workers.execute(() -> runWorker(local));
+            startLocalPage(local, workers);
         }
     }
 
@@ -72,11 +72,15 @@ final class PagePass<T> implements AutoCloseable {
         isClosed = true;
     }
 
-    private void runWorker(PageSource local) {
-        for (Integer claimed = claimLocalPage(); claimed != null; claimed = claimLocalPage()) {
-            int pageIndex = claimed;
-            var _ = getResult(pageIndex).completeAsync(() -> computePage.apply(local, pageIndex), Runnable::run);
-        }
+    /** Each page is a task of its own, so that reads of earlier versions do not wait for the whole pass. */
+    private void startLocalPage(PageSource local, BackgroundWorkers workers) {
+        workers.execute(() -> {
+            Integer pageIndex = claimLocalPage();
+            if (pageIndex != null) {
+                var _ = getResult(pageIndex).completeAsync(() -> computePage.apply(local, pageIndex), Runnable::run);
+                startLocalPage(local, workers);
+            }
+        });
     }
 
     private void callPeer(PageSource peer, @Nullable Integer firstPageIndex) {

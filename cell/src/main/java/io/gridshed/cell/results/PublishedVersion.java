@@ -42,6 +42,14 @@ record PublishedVersion(
                 : List.of();
     }
 
+    /** Returns the page's Zstandard frame, after checking its checksum. */
+    ByteString readContent(int pageIndex) {
+        return decodePart(pageIndex, frame -> {
+            var _ = ResultEncoding.decompressBytes(frame);
+            return frame;
+        });
+    }
+
     /** Returns whether a page of the present format, with {@code root} and {@code content}, changes nothing in this version. */
     boolean isUnchanged(int pageIndex, ByteString root, ByteString content) {
         return pageIndex < getManifest().pageCount()

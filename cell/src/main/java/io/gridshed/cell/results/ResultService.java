@@ -127,7 +127,7 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     public void readPage(ReadPageRequest request, StreamObserver<CompressedJson> response) {
         answerCall(response, () -> {
             log.readBarrier().join();
-            return compressResponse(reader.readPage(request));
+            return workers.computeValue(() -> reader.readPage(request));
         });
     }
 

@@ -1,5 +1,8 @@
 package io.gridshed.cell.results;
 
+import io.gridshed.server.results.proto.CompressedJson;
+import io.gridshed.server.results.ResultEncoding;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -40,8 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads pages, differences and proofs of published versions. Callers complete a read barrier first. */
 record VersionReader(ResultStore store, ReadingSource source, PremisesSource premises, DeviceRegistry registry) {
-    /** Returns the {@link ResultResponses} record of the requested view. */
-    Record readPage(ReadPageRequest request) {
+    CompressedJson readPage(ReadPageRequest request) {
         PublishedVersion version = getVersion(request.getEventId(), request.getVersion(), request.getExpectedHash());
         int pageIndex = request.getPageIndex();
         PublishedVersion base = findBaseVersion(request);
@@ -51,9 +53,17 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
         if (pageIndex < 0 || pageIndex >= pageCount) {
             throw reportNotFound("page=%d does not exist; page_count=%d".formatted(pageIndex, pageCount));
         }
+        return request.getView() == PageView.PAGE_VIEW_CONTENT
+                ? CompressedJson.newBuilder().setContent(version.readContent(pageIndex)).setIsStoredPage(true).build()
+                : CompressedJson.newBuilder().setContent(ResultEncoding.compressJson(createView(request, version, base))).build();
+    }
+
+    /** Returns the {@link ResultResponses} record of the requested view. */
+    private Record createView(ReadPageRequest request, PublishedVersion version, @Nullable PublishedVersion base) {
+        int pageIndex = request.getPageIndex();
         List<ResultRow> rows = version.readRows(pageIndex);
         return switch (request.getView()) {
-            case PAGE_VIEW_ROWS, UNRECOGNIZED -> new ResultResponses.Rows(rows);
+            case PAGE_VIEW_ROWS, PAGE_VIEW_CONTENT, UNRECOGNIZED -> new ResultResponses.Rows(rows);
             case PAGE_VIEW_TREATED_ROWS ->
                 new ResultResponses.Rows(
                         rows.stream().filter(row -> row.participant().treated()).toList());

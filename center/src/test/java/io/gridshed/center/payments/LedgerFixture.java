@@ -93,7 +93,10 @@ final class LedgerFixture implements ResultSource {
 
     Duration windowLength = Duration.ofHours(1);
 
-    /** That of the regions' next versions. */
+    /** Of each of the regions' next versions. */
+ int pageCount = 1;
+
+ /** That of the regions' next versions. */
     ResultStage stage = ResultStage.FINAL;
 
     private final ListMultimap<String, ResultVersion> versions = ArrayListMultimap.create();
@@ -327,8 +330,7 @@ final class LedgerFixture implements ResultSource {
                                     version,
                                     "stage",
                                     stage,
-                                    "pageCount",
-                                    1,
+                                    "pageCount", pageCount,
                                     "parameters",
                                     regional.parameters()),
                             RegionalManifest.class),

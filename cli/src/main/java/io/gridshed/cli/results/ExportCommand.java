@@ -1,5 +1,10 @@
 package io.gridshed.cli.results;
 
+import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
+import com.google.common.hash.HashCode;
+import java.io.UncheckedIOException;
+
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.client.operator.OperatorClient;
@@ -35,6 +40,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write an event's manifests, rows, readings and totals to a directory.")
 final class ExportCommand extends OperatorCommand {
+    /** A page as lines of the files of rows and of readings. */
+    private record FormattedPage(List<ResultRow> rows, HashCode root, ByteArrayOutputStream rowLines, ByteArrayOutputStream readingLines) {}
+
     private record Summary(String directory, int newestVersion, String newestHash) {}
 
     @Parameters(paramLabel = "EVENT_ID")
@@ -123,31 +131,44 @@ final class ExportCommand extends OperatorCommand {
                         ? OutputStream.nullOutputStream()
                         : Files.newOutputStream(directory.resolve(ExportLayout.READINGS_FILE));
                 CsvWriter pages = new CsvWriter(pagesOutput, ExportLayout.PAGE_COLUMNS);
-                RowWriter rows = new RowWriter(rowsOutput, ExportLayout.listRowColumns(manifest));
-                CsvWriter readings = new CsvWriter(readingsOutput, ExportLayout.READING_COLUMNS);
+                
                 Stream<Evidence> evidence = scope.isWithoutReadings
                         ? client.streamRows(manifest, false).map(page -> new Evidence(page, List.of()))
                         : client.streamEvidence(manifest)) {
-            Iterator<Evidence> iterator = evidence.iterator();
+            List<String> rowColumns = ExportLayout.listRowColumns(manifest);
+            new CsvWriter(rowsOutput, rowColumns).close();
+            new CsvWriter(readingsOutput, ExportLayout.READING_COLUMNS).close();
+            Iterator<FormattedPage> iterator = PageStreams.mapInOrder(evidence, page -> formatPage(page, rowColumns, manifest.parameters())).iterator();
             for (int pageIndex = 0; iterator.hasNext(); pageIndex++) {
-                Evidence page = iterator.next();
-                for (ResultRow row : page.rows()) {
-                    rows.writeRow(row);
-                    rowListener.accept(row);
-                }
-                writeReadings(readings, page, manifest.parameters());
-                String root = MerkleTree.computeRoot(
-                                page.rows().stream().map(RowCodec::hashRow).toList())
-                        .toString();
-                pages.addNumber(pageIndex).addText(root).endRow();
+                FormattedPage page = iterator.next();
+                page.rowLines.writeTo(rowsOutput);
+                page.readingLines.writeTo(readingsOutput);
+                page.rows.forEach(rowListener);
+                pages.addNumber(pageIndex).addText(page.root.toString()).endRow();
                 progress.finishPage();
             }
         }
     }
 
+    private static FormattedPage formatPage(Evidence page, List<String> rowColumns, VerificationParameters parameters) {
+        var rowLines = new ByteArrayOutputStream();
+        var readingLines = new ByteArrayOutputStream();
+        List<HashCode> leaves = new ArrayList<>();
+        try (var rows = new RowWriter(new CsvWriter(rowLines), rowColumns); var readings = new CsvWriter(readingLines)) {
+            for (ResultRow row : page.rows()) {
+                leaves.add(rows.writeRow(row));
+            }
+            writeReadings(readings, page, parameters);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new FormattedPage(page.rows(), MerkleTree.computeRoot(leaves), rowLines, readingLines);
+    }
+
     private static void writeReadings(CsvWriter csv, Evidence page, VerificationParameters parameters)
             throws IOException {
         Map<Integer, String> intervalStarts = new HashMap<>();
+ Map<Integer, String> flagTexts = new HashMap<>();
         for (int rowIndex = 0; rowIndex < page.readings().size(); rowIndex++) {
             DeviceReadings readings = page.readings().get(rowIndex);
             for (int index = 0; index < readings.intervalOffsets().length; index++) {
@@ -159,7 +180,7 @@ final class ExportCommand extends OperatorCommand {
                         .addNumber((long) parameters.intervalSeconds()
                                 * ReadingFlags.getIntervalCount(readings.flags()[index]))
                         .addNumber(readings.energyWh()[index])
-                        .addText(ResultText.formatReadingFlags(readings.flags()[index]))
+                        .addText(flagTexts.computeIfAbsent(readings.flags()[index], ResultText::formatReadingFlags))
                         .endRow();
             }
         }

@@ -1,5 +1,15 @@
 package io.gridshed.cli.results;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.HashMap;
+import com.google.common.primitives.Ints;
+import com.google.common.collect.Lists;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
+
 import com.google.common.hash.HashCode;
 import com.google.common.io.Closer;
 import io.gridshed.files.csv.Column;
@@ -36,10 +46,37 @@ final class ExportedPages implements Closeable {
             .boxed()
             .collect(Collectors.toMap(ResultText::formatReadingFlags, flags -> flags));
 
-    /** @param readings empty if the export has none */
+    private static final int DEVICE_INDEX_COLUMN = RowCodec.COLUMNS.indexOf("device_index");
+
+ /** @param readings empty if the export has none */
     record Page(List<ResultRow> rows, List<Long> lineNumbers, List<DeviceReadings> readings) {
         List<Participant> listParticipants() {
             return rows.stream().map(ResultRow::participant).toList();
+        }
+    }
+
+    /** One row as the file has it. */
+    private record RowCells(List<String> cells, long lineNumber) {}
+
+    /** @param lines describes where the readings are */
+    private record RowReadings(DeviceReadings.Builder readings, Supplier<String> lines) {}
+
+    /**
+     * A page that has been read, and that any thread can check. A defect that the reading has found waits for the earlier checks, so
+     * the finding is the first one, however many pages are checked at once.
+     */
+    private static final class UncheckedPage {
+        final List<RowCells> rows = new ArrayList<>();
+        final List<RowReadings> readings = new ArrayList<>();
+        final int pageIndex;
+
+        /** Null until all rows are read. */
+        @Nullable String rowLines;
+
+        @Nullable RuntimeException defect;
+
+        UncheckedPage(int pageIndex) {
+            this.pageIndex = pageIndex;
         }
     }
 
@@ -74,9 +111,9 @@ final class ExportedPages implements Closeable {
         }
 
         /** Describes the lines from {@code firstLineNumber} to the last consumed one. */
-        String describeLines(long firstLineNumber) {
+        Supplier<String> describeLines(long firstLineNumber) {
             long lastLineNumber = reader.getLineNumber() - (hasRow ? 1 : 0);
-            return file
+            return () -> file
                     + (lastLineNumber > firstLineNumber
                             ? ", lines " + firstLineNumber + " to " + lastLineNumber
                             : ", line " + firstLineNumber);
@@ -88,7 +125,7 @@ final class ExportedPages implements Closeable {
     private final List<HashCode> pageRoots = new ArrayList<>();
     private final Cursor rowCursor;
     private final @Nullable Cursor readingCursor;
-    private int pageIndex;
+    private final Map<String, Instant> startsByText = new HashMap<>();
 
     ExportedPages(Path directory, RegionalManifest manifest, boolean hasReadings) throws IOException {
         parameters = manifest.parameters();
@@ -107,55 +144,88 @@ final class ExportedPages implements Closeable {
         }
     }
 
-    /** Returns whether another page follows. After the last one, checks that the files hold nothing more. */
-    boolean hasNextPage() {
-        if (pageIndex < pageRoots.size()) {
-            return true;
-        }
+    /**
+     * Passes the result of {@code mapper} for each page to {@code consumer}, in order. {@code mapper} runs on several threads. Then checks
+     * that the files hold nothing more.
+     */
+    <T> void forEachPage(Function<Page, T> mapper, Consumer<T> consumer) {
+        Stream<UncheckedPage> pages = Stream.iterate(
+                readPage(0), Objects::nonNull, page -> page.defect == null ? readPage(page.pageIndex + 1) : null);
+        PageStreams.mapInOrder(pages, page -> mapper.apply(checkPage(page))).forEachOrdered(consumer);
         if (rowCursor.hasRow) {
             throw rowCursor.createFinding("the row is not part of the signed version");
         }
         if (readingCursor != null && readingCursor.hasRow) {
             throw readingCursor.createFinding("the reading is not an input of any row");
         }
-        return false;
     }
 
-    Page readPage() throws IOException {
+    /** Returns null after the last page. */
+    private @Nullable UncheckedPage readPage(int pageIndex) {
+        if (pageIndex == pageRoots.size()) {
+            return null;
+        }
+        var page = new UncheckedPage(pageIndex);
+        try {
+            long firstLineNumber = rowCursor.reader.getLineNumber();
+            for (; rowCursor.hasRow; rowCursor.advanceRow()) {
+                var row = new RowCells(List.copyOf(Lists.transform(rowCursor.columns, Column::getOptionalText)), rowCursor.reader.getLineNumber());
+                Integer deviceIndex = Ints.tryParse(row.cells.get(DEVICE_INDEX_COLUMN));
+                if (deviceIndex != null && deviceIndex / Verifier.PAGE_SIZE != pageIndex) {
+                    var _ = hashRow(row);
+                    break;
+                }
+                page.rows.add(row);
+                // No page is longer, so a file with more rows of one page does not fill the heap.
+                if (page.rows.size() > Verifier.PAGE_SIZE) {
+                    break;
+                }
+            }
+            page.rowLines = rowCursor.describeLines(firstLineNumber).get();
+            for (int index = 0; readingCursor != null && index < page.rows.size(); index++) {
+                page.readings.add(readInputs(readingCursor, page.rows.get(index).cells.getFirst()));
+            }
+        } catch (IOException e) {
+            page.defect = new UncheckedIOException(e);
+        } catch (RuntimeException e) {
+            page.defect = e;
+        }
+        return page;
+    }
+
+    private Page checkPage(UncheckedPage unchecked) {
         Page page = new Page(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         List<HashCode> leaves = new ArrayList<>();
-        long firstLineNumber = rowCursor.reader.getLineNumber();
-        while (rowCursor.hasRow) {
-            List<String> cells =
-                    rowCursor.columns.stream().map(Column::getOptionalText).toList();
-            List<String> fields = cells.subList(0, cells.size() - 1);
-            HashCode leaf = MerkleTree.hashLeaf(RowCodec.encodeFields(fields));
-            if (!leaf.toString().equals(cells.getLast())) {
-                throw rowCursor.createFinding(
-                        "the row of device_id=" + cells.getFirst() + " was changed: it does not have its row_hash");
-            }
-            ResultRow row = parseRow(fields);
-            if (row.participant().deviceIndex() / Verifier.PAGE_SIZE != pageIndex) {
-                break;
-            }
-            page.rows.add(row);
-            page.lineNumbers.add(rowCursor.reader.getLineNumber());
-            leaves.add(leaf);
-            rowCursor.advanceRow();
+        for (RowCells row : unchecked.rows) {
+            leaves.add(hashRow(row));
+            page.rows.add(parseRow(row));
+            page.lineNumbers.add(row.lineNumber);
         }
-        if (!MerkleTree.computeRoot(leaves).equals(pageRoots.get(pageIndex))) {
+        if (unchecked.rowLines != null && !MerkleTree.computeRoot(leaves).equals(pageRoots.get(unchecked.pageIndex))) {
             throw new AuditFinding(
-                    rowCursor.describeLines(firstLineNumber),
-                    "the rows do not have the signed root of page " + pageIndex
+                    unchecked.rowLines,
+                    "the rows do not have the signed root of page " + unchecked.pageIndex
                             + ": a row was added, removed, or changed together with its row_hash");
         }
-        if (readingCursor != null) {
-            for (ResultRow row : page.rows) {
-                page.readings.add(readInputs(readingCursor, row));
-            }
+        for (int index = 0; index < unchecked.readings.size(); index++) {
+            page.readings.add(checkInputs(unchecked.readings.get(index), page.rows.get(index)));
         }
-        pageIndex++;
+        if (unchecked.defect != null) {
+            throw unchecked.defect;
+        }
         return page;
+    }
+
+    private HashCode hashRow(RowCells row) {
+        HashCode leaf = MerkleTree.hashLeaf(RowCodec.encodeFields(row.cells.subList(0, row.cells.size() - 1)));
+        if (!leaf.toString().equals(row.cells.getLast())) {
+            throw createFinding(row, "the row of device_id=" + row.cells.getFirst() + " was changed: it does not have its row_hash");
+        }
+        return leaf;
+    }
+
+    private AuditFinding createFinding(RowCells row, String defect) {
+        return new AuditFinding(rowCursor.file + ", line " + row.lineNumber, defect);
     }
 
     @Override
@@ -177,20 +247,20 @@ final class ExportedPages implements Closeable {
         }
     }
 
-    private ResultRow parseRow(List<String> fields) {
+    private ResultRow parseRow(RowCells row) {
         try {
-            return RowCodec.parseFields(fields);
+            return RowCodec.parseFields(row.cells.subList(0, row.cells.size() - 1));
         } catch (IllegalArgumentException e) {
-            throw rowCursor.createFinding("the row is malformed: " + e.getMessage());
+            throw createFinding(row, "the row is malformed: " + e.getMessage());
         }
     }
 
-    private DeviceReadings readInputs(Cursor cursor, ResultRow row) throws IOException {
-        String deviceId = row.participant().deviceId();
+    private RowReadings readInputs(Cursor cursor, String deviceId) throws IOException {
         long firstLineNumber = cursor.reader.getLineNumber();
         DeviceReadings.Builder builder = new DeviceReadings.Builder();
         for (; cursor.hasRow && cursor.columns.getFirst().getText().equals(deviceId); cursor.advanceRow()) {
-            Instant start = cursor.columns.get(1).getInstant(null);
+            Column startColumn = cursor.columns.get(1);
+ Instant start = startsByText.computeIfAbsent(startColumn.getOptionalText(), _ -> startColumn.getInstant(null));
             long offset =
                     (start.getEpochSecond() - parameters.windowStart().getEpochSecond()) / parameters.intervalSeconds();
             long wattHours = cursor.columns.get(3).getLong();
@@ -210,12 +280,15 @@ final class ExportedPages implements Closeable {
                     (int) wattHours,
                     ReadingFlags.addIntervalCount(flags, (int) seconds / parameters.intervalSeconds()));
         }
-        DeviceReadings readings = builder.buildReadings(row.participant().deviceIndex());
+        return new RowReadings(builder, cursor.describeLines(firstLineNumber));
+    }
+
+    private static DeviceReadings checkInputs(RowReadings inputs, ResultRow row) {
+        DeviceReadings readings = inputs.readings.buildReadings(row.participant().deviceIndex());
         if (!readings.computeInputHash().equals(row.inputHash())) {
-            throw new AuditFinding(
-                    cursor.describeLines(firstLineNumber),
+            throw new AuditFinding(inputs.lines.get(),
                     "the readings of device_id=%s were changed: these %d do not have the input_hash of its row, which lists %d"
-                            .formatted(deviceId, readings.energyWh().length, row.readingCount()));
+                            .formatted(row.participant().deviceId(), readings.energyWh().length, row.readingCount()));
         }
         return readings;
     }

@@ -1,5 +1,9 @@
 package io.gridshed.cli.results;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
+
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultSummary;
 import io.gridshed.settlement.results.RowCodec;
@@ -16,33 +20,23 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the rows of one exported regional version against its authenticated manifest, a page at a time. */
+/** Checks the rows of one exported regional version against its authenticated manifest. */
 record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter progressOutput) {
     /** Authenticates the rows and readings, and recomputes every row and total. */
     void recomputeVersion(Consumer<ResultRow> rowListener) throws IOException {
         Verifier verifier = new Verifier(manifest.parameters());
-        List<ControlSums> controlSums = List.of();
-        PageProgress progress = new PageProgress(progressOutput, "Checking", manifest);
-        try (ExportedPages pages = new ExportedPages(directory, manifest, true)) {
-            for (; pages.hasNextPage(); progress.finishPage()) {
-                ExportedPages.Page page = pages.readPage();
-                controlSums = ControlSums.mergeSums(
-                        controlSums,
-                        verifier.sumControls(page.listParticipants(), new InMemoryReadings(page.readings())));
-            }
-        }
+        List<ControlSums> controlSums = sumControls(verifier);
         ResultSummary summary = new ResultSummary(manifest.parameters());
-        progress = new PageProgress(progressOutput, "Recomputing", manifest);
-        try (ExportedPages pages = new ExportedPages(directory, manifest, true)) {
-            for (; pages.hasNextPage(); progress.finishPage()) {
-                ExportedPages.Page page = pages.readPage();
-                Verifier.VerifiedPage recomputed = verifier.computeRows(
-                        page.listParticipants(), new InMemoryReadings(page.readings()), controlSums);
-                compareRows(page, recomputed.rows());
-                summary.addSummary(ResultSummary.summarizePage(recomputed));
-                page.rows().forEach(rowListener);
-            }
-        }
+        readPages("Recomputing", /* hasReadings= */ true,
+                page -> {
+                    Verifier.VerifiedPage recomputed = verifier.computeRows(page.listParticipants(), new InMemoryReadings(page.readings()), controlSums);
+                    compareRows(page, recomputed.rows());
+                    return recomputed;
+                },
+                recomputed -> {
+                    summary.addSummary(ResultSummary.summarizePage(recomputed));
+                    recomputed.rows().forEach(rowListener);
+                });
         compareField("totals", manifest.totals(), summary.computeTotals());
         compareField("strata", manifest.strata(), summary.summarizeStrata(controlSums));
         compareField("intervals", manifest.intervals(), summary.summarizeIntervals());
@@ -51,16 +45,27 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
     /** Authenticates the rows and checks their sums, which is all that is possible without the readings. */
     void checkRows(Consumer<ResultRow> rowListener) throws IOException {
         RowSums sums = new RowSums();
-        PageProgress progress = new PageProgress(progressOutput, "Checking", manifest);
-        try (ExportedPages pages = new ExportedPages(directory, manifest, false)) {
-            for (; pages.hasNextPage(); progress.finishPage()) {
-                pages.readPage().rows().forEach(rowListener.andThen(sums::addRow));
-            }
-        }
+        readPages("Checking", /* hasReadings= */ false, ExportedPages.Page::rows, rows -> rows.forEach(rowListener.andThen(sums::addRow)));
 
         compareField("totals.treated_count", manifest.totals().treatedCount(), sums.getTreatedCount());
         compareField("totals.shed_wh", manifest.totals().shedWh(), sums.getShedWh());
         compareField("totals.rebound_wh", manifest.totals().reboundWh(), sums.getReboundWh());
+    }
+
+    private List<ControlSums> sumControls(Verifier verifier) throws IOException {
+        var sums = new AtomicReference<List<ControlSums>>(List.of());
+        readPages("Checking", /* hasReadings= */ true,
+                page -> verifier.sumControls(page.listParticipants(), new InMemoryReadings(page.readings())),
+                pageSums -> sums.accumulateAndGet(pageSums, ControlSums::mergeSums));
+        return requireNonNull(sums.get());
+    }
+
+    /** See {@link ExportedPages#forEachPage}. */
+    private <T> void readPages(String activity, boolean hasReadings, Function<ExportedPages.Page, T> mapper, Consumer<T> consumer) throws IOException {
+        var progress = new PageProgress(progressOutput, activity, manifest);
+        try (var pages = new ExportedPages(directory, manifest, hasReadings)) {
+            pages.forEachPage(mapper, consumer.andThen(_ -> progress.finishPage()));
+        }
     }
 
     private void compareRows(ExportedPages.Page page, List<ResultRow> recomputedRows) {

@@ -1,5 +1,10 @@
 package io.gridshed.cli.results;
 
+import java.util.BitSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.hash.HashCode;
+import java.util.stream.IntStream;
+
 import io.gridshed.files.csv.CsvWriter;
 import io.gridshed.settlement.results.MerkleTree;
 import io.gridshed.settlement.results.RowCodec;
@@ -15,28 +20,39 @@ public final class RowWriter implements Closeable {
     static final String ROW_HASH_COLUMN = "row_hash";
 
     private final CsvWriter csv;
-    private final List<String> columns;
+    
+    /** By column: its index in {@link RowCodec#COLUMNS}, or -1 for {@code row_hash}. */
     private final int[] fieldIndexes;
+
+    private final BitSet signedColumns = new BitSet();
 
     /** @param columns any of {@link RowCodec#COLUMNS}, and {@code row_hash} */
     public RowWriter(OutputStream output, List<String> columns) throws IOException {
-        this.columns = columns;
-        csv = new CsvWriter(output, columns);
-        fieldIndexes = columns.stream().mapToInt(RowCodec.COLUMNS::indexOf).toArray();
+        this(new CsvWriter(output, columns), columns);
     }
 
-    public void writeRow(ResultRow row) throws IOException {
+    RowWriter(CsvWriter csv, List<String> columns) {
+        this.csv = csv;
+        fieldIndexes = columns.stream().mapToInt(RowCodec.COLUMNS::indexOf).toArray();
+        IntStream.range(0, columns.size()).filter(index -> RowCodec.SIGNED_COLUMNS.contains(columns.get(index))).forEach(signedColumns::set);
+    }
+
+    /** Returns the row's Merkle leaf. */
+    @CanIgnoreReturnValue
+    public HashCode writeRow(ResultRow row) throws IOException {
         List<String> fields = RowCodec.formatFields(row);
+        HashCode leaf = MerkleTree.hashLeaf(RowCodec.encodeFields(fields));
         for (int index = 0; index < fieldIndexes.length; index++) {
-            if (columns.get(index).equals(ROW_HASH_COLUMN)) {
-                csv.addText(MerkleTree.hashLeaf(RowCodec.encodeFields(fields)).toString());
-            } else if (RowCodec.SIGNED_COLUMNS.contains(columns.get(index))) {
+            if (fieldIndexes[index] < 0) {
+                csv.addText(leaf.toString());
+            } else if (signedColumns.get(index)) {
                 csv.addNumber(Long.parseLong(fields.get(fieldIndexes[index])));
             } else {
                 csv.addText(fields.get(fieldIndexes[index]));
             }
         }
         csv.endRow();
+        return leaf;
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.gridshed.client.results;
 
+import java.io.IOException;
+import java.io.InputStream;
+import io.gridshed.settlement.results.RowCodec;
+import com.github.luben.zstd.Zstd;
+
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.ApiRequest;
@@ -120,13 +125,7 @@ public final class ResultsClient {
 
     /** Streams every page of rows. */
     public Stream<List<ResultRow>> streamRows(RegionalManifest manifest, boolean isTreatedOnly) {
-        return streamPages(
-                manifest.pageCount(),
-                page -> client.sendRequest(
-                                createPageRequest(ResultPaths.ROWS_PATH, manifest, page)
-                                        .withQuery("treated_only", isTreatedOnly),
-                                ResultResponses.Rows.class)
-                        .rows());
+        return streamPages(manifest.pageCount(), page -> readRows(manifest, page).stream().filter(row -> !isTreatedOnly || row.participant().treated()).toList());
     }
 
     /** Streams every page of rows with the readings that they depend on. */
@@ -167,6 +166,20 @@ public final class ResultsClient {
                         .withQuery("cell", manifest.cell())
                         .withQuery("device_id", deviceId),
                 DeviceProof.class);
+    }
+
+    private List<ResultRow> readRows(RegionalManifest manifest, int page) {
+        try (InputStream content = client.openResponse(createPageRequest(ResultPaths.CONTENT_PATH, manifest, page))) {
+            return RowCodec.decodeRows(Zstd.decompress(content.readAllBytes()), manifest.formatVersion());
+        } catch (IOException e) {
+            throw ProblemType.UNAVAILABLE.createException("Cannot read page=%d of the result: %s".formatted(page, e));
+        } catch (ProblemException e) {
+            if (!e.getProblem().hasType(ProblemType.NOT_FOUND)) {
+                throw e;
+            }
+            // During an upgrade, a node of release 0.3.0 has only this route.
+            return client.sendRequest(createPageRequest(ResultPaths.ROWS_PATH, manifest, page), ResultResponses.Rows.class).rows();
+        }
     }
 
     private ResultVersion postRequest(String path, String eventId, Record body) {

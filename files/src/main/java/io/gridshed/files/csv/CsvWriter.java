@@ -22,11 +22,16 @@ public final class CsvWriter implements Closeable {
 
     /** Writes the header. {@link #close} flushes {@code output} and leaves it open. */
     public CsvWriter(OutputStream output, List<String> columns) throws IOException {
-        generator = FACTORY.createGenerator(output).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+        this(output);
         for (String column : columns) {
             addText(column);
         }
         endRow();
+    }
+
+    /** Writes rows that continue a table, without a header. */
+    public CsvWriter(OutputStream output) throws IOException {
+        generator = FACTORY.createGenerator(output).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
     }
 
     public CsvWriter addText(String text) throws IOException {

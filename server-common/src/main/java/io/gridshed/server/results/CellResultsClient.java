@@ -1,5 +1,7 @@
 package io.gridshed.server.results;
 
+import io.gridshed.settlement.results.RowEncoder;
+
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
@@ -154,6 +156,14 @@ public final class CellResultsClient {
 
     ByteString readPageJson(ReadPageRequest request) {
         return readJson(stub -> stub.readPage(request));
+    }
+
+    /** Returns a Zstandard frame of the rows in the form of {@link RowCodec}. */
+    ByteString readPageContent(ReadPageRequest request) {
+        CompressedJson page = callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.readPage(request));
+        return page.getIsStoredPage()
+                ? page.getContent()
+                : ResultEncoding.compressBytes(RowEncoder.encodePage(ResultEncoding.decompressJson(page.getContent(), ResultResponses.Rows.class).rows()).content());
     }
 
     ByteString readProofJson(ProofRequest request) {

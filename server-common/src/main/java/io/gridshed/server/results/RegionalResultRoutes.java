@@ -1,5 +1,7 @@
 package io.gridshed.server.results;
 
+import java.io.OutputStream;
+
 import com.google.protobuf.ByteString;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.MediaTypes;
@@ -98,6 +100,8 @@ public final class RegionalResultRoutes {
                                 .addQueryParameter("treated_only", "Leave out the control group."),
                         ResultResponses.Rows.class,
                         routes::readRows),
+                defineRoute("GET", ResultPaths.CONTENT_PATH, Permission.READ_READINGS, "Read a page of result rows in their compact, signed form")
+                        .respondWithStream(MediaTypes.ZSTANDARD, routes::writeContent),
                 relayJson(
                         defineRoute(
                                 "GET",
@@ -166,15 +170,22 @@ public final class RegionalResultRoutes {
     }
 
     private ByteString readPage(Request request, PageView view, int baseVersion) {
-        return getClient(request)
-                .readPageJson(ReadPageRequest.newBuilder()
-                        .setEventId(getEventId(request))
-                        .setVersion(getVersion(request))
-                        .setPageIndex((int) request.getIntegerPathParameter("page", 0, Integer.MAX_VALUE))
-                        .setView(view)
-                        .setBaseVersion(baseVersion)
-                        .setExpectedHash(findListedHash(request))
-                        .build());
+        return getClient(request).readPageJson(createPageRequest(request, view, baseVersion));
+    }
+
+    private void writeContent(Request request, OutputStream output) throws IOException {
+        getClient(request).readPageContent(createPageRequest(request, PageView.PAGE_VIEW_CONTENT, 0)).writeTo(output);
+    }
+
+    private ReadPageRequest createPageRequest(Request request, PageView view, int baseVersion) {
+        return ReadPageRequest.newBuilder()
+                .setEventId(getEventId(request))
+                .setVersion(getVersion(request))
+                .setPageIndex((int) request.getIntegerPathParameter("page", 0, Integer.MAX_VALUE))
+                .setView(view)
+                .setBaseVersion(baseVersion)
+                .setExpectedHash(findListedHash(request))
+                .build();
     }
 
     private ByteString readProof(Request request) {
