@@ -18,11 +18,12 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 from process_sampler import TICKS_PER_S, read_file
+from slow_archive import CREDENTIALS, SlowArchive, run_archive
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SCENARIO = REPOSITORY / "scenarios" / "result-speed.yaml"
@@ -31,7 +32,7 @@ NODE_IDS = [f"{site}-{number}" for site in ("center", "north") for number in (1,
 JAVA_OPTIONS = "-Xmx5g -XX:ActiveProcessorCount=4 -XX:-UseDynamicNumberOfCompilerThreads"
 START_TIMEOUT_S = 180
 IDLE_CORE_COUNT = 0.7
-THREAD_GROUPS = {"jit": r"C[12] Compiler", "gc": r"GC Thread|G1 ", "workers": r"background-|ForkJoinPool-[2-9]"}
+THREAD_GROUPS = {"jit": r"C[12] Compiler", "gc": r"GC Thread|G1 ", "workers": r"background-"}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,8 +40,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("work_directory", type=Path)
     parser.add_argument("--launcher", default=str(REPOSITORY / "gridshed"), help="the build to measure")
     parser.add_argument("--device-count", type=int, default=1_200_000, help="of the first call")
-    parser.add_argument("--base-port", type=int, default=7400, help="of the first call")
+    parser.add_argument("--base-port", type=int, default=7400, help="of the first call, and of the S3 archive")
     parser.add_argument("--finalize", action="store_true", help="finalize the upgrade of data that an earlier release prepared")
+    parser.add_argument("--archive-mb-per-s", type=float, help="use an S3 archive with this bandwidth in each direction")
     parser.add_argument("--skip", nargs="*", default=[], choices=["payment", "export"])
     parser.add_argument("--java-options", default=JAVA_OPTIONS, help="of each server; NODE is its name")
     return parser.parse_args()
@@ -66,6 +68,13 @@ class Cluster:
     def read_json(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json").stdout)
 
+    def wait_until_success(self, *arguments: str) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_S
+        while self.run_command(*arguments, check=False).returncode != 0:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"command={arguments} has not succeeded within timeout_s={START_TIMEOUT_S}")
+            time.sleep(2)
+
     @contextmanager
     def run_servers(self) -> Iterator[None]:
         """Unlike 'cluster up', this gives each server the JVM options of a machine of its own."""
@@ -78,11 +87,7 @@ class Cluster:
                         stdout=log,
                         stderr=log,
                     )
-            deadline = time.monotonic() + START_TIMEOUT_S
-            while self.run_command("region", "status", check=False).returncode != 0:
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"The cluster is not ready after timeout_s={START_TIMEOUT_S}")
-                time.sleep(2)
+            self.wait_until_success("region", "status")
             yield
         finally:
             for process in self.processes.values():
@@ -181,6 +186,33 @@ def measure_export(cluster: Cluster, version_hash: str) -> None:
         shutil.rmtree(output_directory)
 
 
+def configure_archive(cluster: Cluster, archive: SlowArchive) -> None:
+    config_file = cluster.directory / "cluster.yaml"
+    config_file.write_text(config_file.read_text().replace("\nsettings:\n", f"\nsettings:\n  archive: {{url: '{archive.url}'}}\n"))
+    (cluster.directory / "secrets" / "archive-credentials.yaml").write_text(json.dumps(CREDENTIALS))
+
+
+@contextmanager
+def limit_archive(cluster: Cluster, archive: SlowArchive) -> Iterator[None]:
+    """Limits the bandwidth once the sites have filled the new location, and fails if an archiver then needs a snapshot."""
+
+    def count_snapshot_needs() -> int:
+        logs = (cluster.options.work_directory / f"{node_id}.log" for node_id in NODE_IDS)
+        return sum(log.read_text().count("state=NEEDS_SNAPSHOT") for log in logs)
+
+    cluster.wait_until_success("archive", "status")
+    cluster.wait_until_idle()
+    archive.uplink.bytes_per_s = archive.downlink.bytes_per_s = cluster.options.archive_mb_per_s * 1e6
+    initial_count, initial_bytes = count_snapshot_needs(), archive.uplink.byte_count
+    try:
+        yield
+    finally:
+        need_count = count_snapshot_needs() - initial_count
+        print(f"archive: uploaded_mb={(archive.uplink.byte_count - initial_bytes) / 1e6:.0f} needs_snapshot_count={need_count}")
+    if need_count > 0:
+        raise AssertionError("An archiver has needed a snapshot")
+
+
 def run_benchmark() -> None:
     options = parse_arguments()
     options.work_directory.mkdir(parents=True, exist_ok=True)
@@ -189,9 +221,16 @@ def run_benchmark() -> None:
     if not prepared_directory.exists():
         prepare_data(cluster, prepared_directory)
     shutil.copytree(prepared_directory, cluster.directory)
-    with cluster.run_servers():
+    with ExitStack() as stack:
+        archive = None
+        if options.archive_mb_per_s:
+            archive = stack.enter_context(run_archive(cluster.directory / "weed", options.base_port + 100))
+            configure_archive(cluster, archive)
+        stack.enter_context(cluster.run_servers())
         if options.finalize:
             cluster.run_command("cluster", "upgrade", "finalize")
+        if archive:
+            stack.enter_context(limit_archive(cluster, archive))
         cluster.wait_until_idle()
         version_hash = measure_result(cluster)
         if "payment" not in options.skip:

@@ -146,6 +146,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Detecting a site that starts from old disks](site-rollback.md)
 - [Backup and restore](backup-and-restore.md)
 - [A continuous archive](archive.md)
+- [Producers slow to the archive's rate](archive-backpressure.md)
 - [Old readings in the archive](archived-readings.md)
 - [Events, versions and statements across a restore](restored-events.md)
 - [Upgrading a running cluster](upgrade.md)
@@ -156,6 +157,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Shed after a missed release](overruns.md)
 - [The roster of an event](event-roster.md)
 - [The payment ledger](payment-ledger.md)
+- [The speed of a payment run](payment-speed.md)
 - [The reading store: sorted segment files, not RocksDB](reading-store.md)
 - [Readings of moved devices, and chunks that cannot be stored](moved-readings.md)
 - [Meter files](meter-files.md)
@@ -172,6 +174,8 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Long rows stay whole](long-rows.md)
 - [What a result version stores](result-storage.md)
 - [Results are computed on all voters](results-on-all-voters.md)
+- [The speed of a result](result-speed.md)
+- [Two requests made two versions](unchanged-results.md)
 - [Results of hundreds of feeder events](small-results.md)
 - [Results after a rebuild or restore, and views](results-after-a-loss.md)
 

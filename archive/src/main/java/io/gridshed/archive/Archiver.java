@@ -80,6 +80,7 @@ public final class Archiver {
     private boolean isEndStale = true;
     private volatile Finding finding = new Finding(ArchiverState.STARTING, "");
     private volatile boolean isSnapshotDue;
+    private volatile boolean isListingRequested;
 
     /**
      * What an archiver needs of its node.
@@ -133,6 +134,11 @@ public final class Archiver {
     /** Returns whether this replica has read the archive lately. Unlike a failed write, a follower notices that as a leader does. */
     public boolean isReachable() {
         return !hasElapsed(endReadNanos, REACHABILITY_TIMEOUT);
+    }
+
+    /** Has a follower read the archive's end soon, because a caller waits for its progress. */
+    public void requestListing() {
+        isListingRequested = true;
     }
 
     public boolean isSnapshotDue() {
@@ -279,7 +285,10 @@ public final class Archiver {
     }
 
     private Duration getListingInterval() {
-        return pacer.hasWaitingEntries() && !log.getStatus().isLeader() ? PACING_REFRESH_INTERVAL : REFRESH_INTERVAL;
+        return (isListingRequested || pacer.hasWaitingEntries())
+                        && !log.getStatus().isLeader()
+                ? PACING_REFRESH_INTERVAL
+                : REFRESH_INTERVAL;
     }
 
     private boolean appendEntries() throws IOException {
@@ -341,6 +350,7 @@ public final class Archiver {
         long startNanos = environment.ticker().read();
         isEndStale = true;
         isSnapshotDue = false;
+        isListingRequested = false;
         setEnd(archive.findEnd(end.head()), startNanos);
         lastListingNanos = environment.ticker().read();
         ArchiveHead head = end.head();

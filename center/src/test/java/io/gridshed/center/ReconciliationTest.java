@@ -73,6 +73,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -742,6 +743,24 @@ class ReconciliationTest {
         assertThat(importTwelveBatches(services).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
 
         assertThat(maxPendingCount).hasValueBetween(1, 8);
+    }
+
+    @Test
+    void pausesAnImportWhileTheArchiveOfItsCellIsBehind() throws Exception {
+        north.isArchiveBehind = true;
+        var report = new FutureTask<>(() -> importTwelveBatches(services));
+        Thread.startVirtualThread(report);
+        await().until(() ->
+                leaderReplica.readState(state -> state.getDirectory().getDeviceCount()) > 0);
+        north.statusCalls.drainPermits();
+        north.statusCalls.acquire(20);
+
+        assertThat(leaderReplica.<Integer>readState(
+                        state -> state.getDirectory().getDeviceCount()))
+                .isLessThan(96_000);
+
+        north.isArchiveBehind = false;
+        assertThat(report.get().committedCount()).isEqualTo(96_000);
     }
 
     @Test

@@ -69,6 +69,7 @@ public final class ScriptedCell extends RegionControlServiceGrpc.RegionControlSe
     public volatile BiConsumer<EventSpec, EventPlan.Builder> editQuotedPlan = (_, _) -> {};
 
     public volatile boolean isReachable = true;
+    public volatile boolean isArchiveBehind;
     /** Exemptions are committed at once, and answered when this completes. */
     volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
 
@@ -109,6 +110,7 @@ public final class ScriptedCell extends RegionControlServiceGrpc.RegionControlSe
                 observer,
                 () -> RegionStatus.newBuilder()
                         .setCellId("cell")
+                        .setIsArchiveBehind(isArchiveBehind)
                         .setStandingQuote(CapacityQuote.newBuilder().setCapacityWatts(capacityWatts))
                         .setAppliedIndex(appliedIndex.get())
                         .setEpoch(

@@ -474,6 +474,11 @@ public final class ControlLog implements ControlPlane {
         return log.conflictsWithArchive() || dependentLogs.stream().anyMatch(ReplicatedLog::conflictsWithArchive);
     }
 
+    /** See {@link ReplicatedLog#isArchiveBehind}. */
+    boolean isArchiveBehind() {
+        return log.isArchiveBehind();
+    }
+
     /** Returns once the archive has every applied entry, or after a short timeout, since an operator's action must work without it. */
     void awaitArchiveBriefly(TimedWaiter waiter) {
         var archived = new Signal(waiter);

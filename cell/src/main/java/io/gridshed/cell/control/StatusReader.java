@@ -99,6 +99,7 @@ public final class StatusReader {
                 .setIsRebuilding(header.getIsRebuilding())
                 .setIsRestored(header.getIsRestored())
                 .setConflictsWithArchive(control.conflictsWithArchive())
+                .setIsArchiveBehind(control.isArchiveBehind())
                 .putAllRunningEventRevisions(state.getEvents().stream()
                         .filter(event -> event.isOpen() && !interruptedIds.contains(event.getEventId()))
                         .collect(Collectors.toMap(

@@ -1,8 +1,5 @@
 package io.gridshed.cell.results;
 
-import io.gridshed.server.results.proto.CompressedJson;
-import io.gridshed.server.results.ResultEncoding;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +11,8 @@ import io.gridshed.proto.cell.EarlierRecord;
 import io.gridshed.proto.payments.MeasuredRowList;
 import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.device.DeviceRegistry;
+import io.gridshed.server.results.ResultEncoding;
+import io.gridshed.server.results.proto.CompressedJson;
 import io.gridshed.server.results.proto.MeasuredRowsRequest;
 import io.gridshed.server.results.proto.PageView;
 import io.gridshed.server.results.proto.ProofRequest;
@@ -54,8 +53,13 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
             throw reportNotFound("page=%d does not exist; page_count=%d".formatted(pageIndex, pageCount));
         }
         return request.getView() == PageView.PAGE_VIEW_CONTENT
-                ? CompressedJson.newBuilder().setContent(version.readContent(pageIndex)).setIsStoredPage(true).build()
-                : CompressedJson.newBuilder().setContent(ResultEncoding.compressJson(createView(request, version, base))).build();
+                ? CompressedJson.newBuilder()
+                        .setContent(version.readContent(pageIndex))
+                        .setIsStoredPage(true)
+                        .build()
+                : CompressedJson.newBuilder()
+                        .setContent(ResultEncoding.compressJson(createView(request, version, base)))
+                        .build();
     }
 
     /** Returns the {@link ResultResponses} record of the requested view. */

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Keeps one import only a few batches ahead of the regions. They apply their outbox in order, so a medical exemption or a
+ * Keeps one import only a few batches ahead of the regions and their archives. They apply their outbox in order, so a medical exemption or a
  * token's revocation waits for every batch before it. A region that is cut off or stalled is not waited for.
  */
 final class ImportPacer {
@@ -21,11 +21,15 @@ final class ImportPacer {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    private static final Duration ARCHIVE_CHECK_INTERVAL = Duration.ofMillis(500);
+
     private final CenterReplica replica;
     private final CellLinks links;
     private final Duration stallTimeout;
     private final Map<String, Deque<Long>> batchSequencesByRegion = new HashMap<>();
     private final Map<String, Long> stalledSequencesByRegion = new HashMap<>();
+
+    private final Map<String, Long> archiveCheckNanosByRegion = new HashMap<>();
 
     ImportPacer(CenterReplica replica, CellLinks links, Duration stallTimeout) {
         this.stallTimeout = stallTimeout;
@@ -39,7 +43,25 @@ final class ImportPacer {
         sequences.addLast(replica.readState(state -> state.getOutbox().getLastSequence()));
         if (sequences.size() > MAX_LEAD_BATCH_COUNT) {
             awaitRegion(links.getLink(region), sequences.removeFirst());
+            awaitArchive(links.getLink(region));
         }
+    }
+
+    /** The cell cannot delay the batches itself, since an exemption would wait behind them. */
+    private void awaitArchive(CellLink link) {
+        Long lastCheckNanos = archiveCheckNanosByRegion.get(link.getRegion());
+        if (lastCheckNanos != null
+                && replica.getTimeSource().getMonotonicNanos() - lastCheckNanos < ARCHIVE_CHECK_INTERVAL.toNanos()) {
+            return;
+        }
+        try {
+            while (!link.isCutOff() && link.fetchStatus().getIsArchiveBehind()) {
+                replica.awaitCondition(POLL_INTERVAL, _ -> false);
+            }
+        } catch (StatusRuntimeException _) {
+            // The link now counts as cut off, and the import does not wait for such a region.
+        }
+        archiveCheckNanosByRegion.put(link.getRegion(), replica.getTimeSource().getMonotonicNanos());
     }
 
     /** Also asks the region, because an item that it has committed stays in the outbox while an earlier one waits for devices. */

@@ -94,9 +94,9 @@ final class LedgerFixture implements ResultSource {
     Duration windowLength = Duration.ofHours(1);
 
     /** Of each of the regions' next versions. */
- int pageCount = 1;
+    int pageCount = 1;
 
- /** That of the regions' next versions. */
+    /** That of the regions' next versions. */
     ResultStage stage = ResultStage.FINAL;
 
     private final ListMultimap<String, ResultVersion> versions = ArrayListMultimap.create();
@@ -330,7 +330,8 @@ final class LedgerFixture implements ResultSource {
                                     version,
                                     "stage",
                                     stage,
-                                    "pageCount", pageCount,
+                                    "pageCount",
+                                    pageCount,
                                     "parameters",
                                     regional.parameters()),
                             RegionalManifest.class),

@@ -1,10 +1,6 @@
 package io.gridshed.cli.results;
 
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
 import com.google.common.hash.HashCode;
-import java.io.UncheckedIOException;
-
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.client.operator.OperatorClient;
@@ -18,14 +14,16 @@ import io.gridshed.settlement.results.MerkleTree;
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultVersion;
-import io.gridshed.settlement.results.RowCodec;
 import io.gridshed.settlement.verification.DeviceReadings;
 import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.VerificationParameters;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -41,7 +39,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Write an event's manifests, rows, readings and totals to a directory.")
 final class ExportCommand extends OperatorCommand {
     /** A page as lines of the files of rows and of readings. */
-    private record FormattedPage(List<ResultRow> rows, HashCode root, ByteArrayOutputStream rowLines, ByteArrayOutputStream readingLines) {}
+    private record FormattedPage(
+            List<ResultRow> rows, HashCode root, ByteArrayOutputStream rowLines, ByteArrayOutputStream readingLines) {}
 
     private record Summary(String directory, int newestVersion, String newestHash) {}
 
@@ -131,14 +130,15 @@ final class ExportCommand extends OperatorCommand {
                         ? OutputStream.nullOutputStream()
                         : Files.newOutputStream(directory.resolve(ExportLayout.READINGS_FILE));
                 CsvWriter pages = new CsvWriter(pagesOutput, ExportLayout.PAGE_COLUMNS);
-                
                 Stream<Evidence> evidence = scope.isWithoutReadings
                         ? client.streamRows(manifest, false).map(page -> new Evidence(page, List.of()))
                         : client.streamEvidence(manifest)) {
             List<String> rowColumns = ExportLayout.listRowColumns(manifest);
             new CsvWriter(rowsOutput, rowColumns).close();
             new CsvWriter(readingsOutput, ExportLayout.READING_COLUMNS).close();
-            Iterator<FormattedPage> iterator = PageStreams.mapInOrder(evidence, page -> formatPage(page, rowColumns, manifest.parameters())).iterator();
+            Iterator<FormattedPage> iterator = PageStreams.mapInOrder(
+                            evidence, page -> formatPage(page, rowColumns, manifest.parameters()))
+                    .iterator();
             for (int pageIndex = 0; iterator.hasNext(); pageIndex++) {
                 FormattedPage page = iterator.next();
                 page.rowLines.writeTo(rowsOutput);
@@ -154,7 +154,8 @@ final class ExportCommand extends OperatorCommand {
         var rowLines = new ByteArrayOutputStream();
         var readingLines = new ByteArrayOutputStream();
         List<HashCode> leaves = new ArrayList<>();
-        try (var rows = new RowWriter(new CsvWriter(rowLines), rowColumns); var readings = new CsvWriter(readingLines)) {
+        try (var rows = new RowWriter(new CsvWriter(rowLines), rowColumns);
+                var readings = new CsvWriter(readingLines)) {
             for (ResultRow row : page.rows()) {
                 leaves.add(rows.writeRow(row));
             }
@@ -168,7 +169,7 @@ final class ExportCommand extends OperatorCommand {
     private static void writeReadings(CsvWriter csv, Evidence page, VerificationParameters parameters)
             throws IOException {
         Map<Integer, String> intervalStarts = new HashMap<>();
- Map<Integer, String> flagTexts = new HashMap<>();
+        Map<Integer, String> flagTexts = new HashMap<>();
         for (int rowIndex = 0; rowIndex < page.readings().size(); rowIndex++) {
             DeviceReadings readings = page.readings().get(rowIndex);
             for (int index = 0; index < readings.intervalOffsets().length; index++) {

@@ -1,17 +1,9 @@
 package io.gridshed.cli.results;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.HashMap;
-import com.google.common.primitives.Ints;
 import com.google.common.collect.Lists;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
-
 import com.google.common.hash.HashCode;
 import com.google.common.io.Closer;
+import com.google.common.primitives.Ints;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.settlement.readings.LongRow;
@@ -26,13 +18,20 @@ import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.settlement.verification.Verifier;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ final class ExportedPages implements Closeable {
 
     private static final int DEVICE_INDEX_COLUMN = RowCodec.COLUMNS.indexOf("device_index");
 
- /** @param readings empty if the export has none */
+    /** @param readings empty if the export has none */
     record Page(List<ResultRow> rows, List<Long> lineNumbers, List<DeviceReadings> readings) {
         List<Participant> listParticipants() {
             return rows.stream().map(ResultRow::participant).toList();
@@ -71,9 +70,11 @@ final class ExportedPages implements Closeable {
         final int pageIndex;
 
         /** Null until all rows are read. */
-        @Nullable String rowLines;
+        @Nullable
+        String rowLines;
 
-        @Nullable RuntimeException defect;
+        @Nullable
+        RuntimeException defect;
 
         UncheckedPage(int pageIndex) {
             this.pageIndex = pageIndex;
@@ -169,7 +170,9 @@ final class ExportedPages implements Closeable {
         try {
             long firstLineNumber = rowCursor.reader.getLineNumber();
             for (; rowCursor.hasRow; rowCursor.advanceRow()) {
-                var row = new RowCells(List.copyOf(Lists.transform(rowCursor.columns, Column::getOptionalText)), rowCursor.reader.getLineNumber());
+                var row = new RowCells(
+                        List.copyOf(Lists.transform(rowCursor.columns, Column::getOptionalText)),
+                        rowCursor.reader.getLineNumber());
                 Integer deviceIndex = Ints.tryParse(row.cells.get(DEVICE_INDEX_COLUMN));
                 if (deviceIndex != null && deviceIndex / Verifier.PAGE_SIZE != pageIndex) {
                     var _ = hashRow(row);
@@ -183,7 +186,8 @@ final class ExportedPages implements Closeable {
             }
             page.rowLines = rowCursor.describeLines(firstLineNumber).get();
             for (int index = 0; readingCursor != null && index < page.rows.size(); index++) {
-                page.readings.add(readInputs(readingCursor, page.rows.get(index).cells.getFirst()));
+                page.readings.add(
+                        readInputs(readingCursor, page.rows.get(index).cells.getFirst()));
             }
         } catch (IOException e) {
             page.defect = new UncheckedIOException(e);
@@ -219,7 +223,9 @@ final class ExportedPages implements Closeable {
     private HashCode hashRow(RowCells row) {
         HashCode leaf = MerkleTree.hashLeaf(RowCodec.encodeFields(row.cells.subList(0, row.cells.size() - 1)));
         if (!leaf.toString().equals(row.cells.getLast())) {
-            throw createFinding(row, "the row of device_id=" + row.cells.getFirst() + " was changed: it does not have its row_hash");
+            throw createFinding(
+                    row,
+                    "the row of device_id=" + row.cells.getFirst() + " was changed: it does not have its row_hash");
         }
         return leaf;
     }
@@ -260,7 +266,8 @@ final class ExportedPages implements Closeable {
         DeviceReadings.Builder builder = new DeviceReadings.Builder();
         for (; cursor.hasRow && cursor.columns.getFirst().getText().equals(deviceId); cursor.advanceRow()) {
             Column startColumn = cursor.columns.get(1);
- Instant start = startsByText.computeIfAbsent(startColumn.getOptionalText(), _ -> startColumn.getInstant(null));
+            Instant start =
+                    startsByText.computeIfAbsent(startColumn.getOptionalText(), _ -> startColumn.getInstant(null));
             long offset =
                     (start.getEpochSecond() - parameters.windowStart().getEpochSecond()) / parameters.intervalSeconds();
             long wattHours = cursor.columns.get(3).getLong();
@@ -284,9 +291,11 @@ final class ExportedPages implements Closeable {
     }
 
     private static DeviceReadings checkInputs(RowReadings inputs, ResultRow row) {
-        DeviceReadings readings = inputs.readings.buildReadings(row.participant().deviceIndex());
+        DeviceReadings readings =
+                inputs.readings.buildReadings(row.participant().deviceIndex());
         if (!readings.computeInputHash().equals(row.inputHash())) {
-            throw new AuditFinding(inputs.lines.get(),
+            throw new AuditFinding(
+                    inputs.lines.get(),
                     "the readings of device_id=%s were changed: these %d do not have the input_hash of its row, which lists %d"
                             .formatted(row.participant().deviceId(), readings.energyWh().length, row.readingCount()));
         }

@@ -8,7 +8,11 @@ import java.util.stream.Stream;
 final class PageStreams {
     /** A page with ten days of readings takes about 100 MB. */
     private static final int CONCURRENT_PAGE_COUNT = Math.clamp(
-            Math.min(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory() >> 28), 1, 8);
+            Math.min(
+                    Runtime.getRuntime().availableProcessors(),
+                    Runtime.getRuntime().maxMemory() >> 28),
+            1,
+            8);
 
     private PageStreams() {}
 

@@ -1,7 +1,5 @@
 package io.gridshed.cli.results;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.settlement.results.RegionalManifest;
@@ -17,7 +15,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the rows of one exported regional version against its authenticated manifest. */
@@ -27,9 +27,12 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
         Verifier verifier = new Verifier(manifest.parameters());
         List<ControlSums> controlSums = sumControls(verifier);
         ResultSummary summary = new ResultSummary(manifest.parameters());
-        readPages("Recomputing", /* hasReadings= */ true,
+        readPages(
+                "Recomputing",
+                /* hasReadings= */ true,
                 page -> {
-                    Verifier.VerifiedPage recomputed = verifier.computeRows(page.listParticipants(), new InMemoryReadings(page.readings()), controlSums);
+                    Verifier.VerifiedPage recomputed = verifier.computeRows(
+                            page.listParticipants(), new InMemoryReadings(page.readings()), controlSums);
                     compareRows(page, recomputed.rows());
                     return recomputed;
                 },
@@ -45,7 +48,11 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
     /** Authenticates the rows and checks their sums, which is all that is possible without the readings. */
     void checkRows(Consumer<ResultRow> rowListener) throws IOException {
         RowSums sums = new RowSums();
-        readPages("Checking", /* hasReadings= */ false, ExportedPages.Page::rows, rows -> rows.forEach(rowListener.andThen(sums::addRow)));
+        readPages(
+                "Checking",
+                /* hasReadings= */ false,
+                ExportedPages.Page::rows,
+                rows -> rows.forEach(rowListener.andThen(sums::addRow)));
 
         compareField("totals.treated_count", manifest.totals().treatedCount(), sums.getTreatedCount());
         compareField("totals.shed_wh", manifest.totals().shedWh(), sums.getShedWh());
@@ -54,14 +61,18 @@ record RegionalAudit(Path directory, RegionalManifest manifest, PrintWriter prog
 
     private List<ControlSums> sumControls(Verifier verifier) throws IOException {
         var sums = new AtomicReference<List<ControlSums>>(List.of());
-        readPages("Checking", /* hasReadings= */ true,
+        readPages(
+                "Checking",
+                /* hasReadings= */ true,
                 page -> verifier.sumControls(page.listParticipants(), new InMemoryReadings(page.readings())),
                 pageSums -> sums.accumulateAndGet(pageSums, ControlSums::mergeSums));
         return requireNonNull(sums.get());
     }
 
     /** See {@link ExportedPages#forEachPage}. */
-    private <T> void readPages(String activity, boolean hasReadings, Function<ExportedPages.Page, T> mapper, Consumer<T> consumer) throws IOException {
+    private <T> void readPages(
+            String activity, boolean hasReadings, Function<ExportedPages.Page, T> mapper, Consumer<T> consumer)
+            throws IOException {
         var progress = new PageProgress(progressOutput, activity, manifest);
         try (var pages = new ExportedPages(directory, manifest, hasReadings)) {
             pages.forEachPage(mapper, consumer.andThen(_ -> progress.finishPage()));

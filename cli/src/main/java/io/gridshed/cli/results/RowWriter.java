@@ -1,10 +1,7 @@
 package io.gridshed.cli.results;
 
-import java.util.BitSet;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.hash.HashCode;
-import java.util.stream.IntStream;
-
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.files.csv.CsvWriter;
 import io.gridshed.settlement.results.MerkleTree;
 import io.gridshed.settlement.results.RowCodec;
@@ -12,7 +9,9 @@ import io.gridshed.settlement.verification.ResultRow;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Writes result rows as CSV. Closing it flushes the output and leaves it open. */
 public final class RowWriter implements Closeable {
@@ -20,7 +19,7 @@ public final class RowWriter implements Closeable {
     static final String ROW_HASH_COLUMN = "row_hash";
 
     private final CsvWriter csv;
-    
+
     /** By column: its index in {@link RowCodec#COLUMNS}, or -1 for {@code row_hash}. */
     private final int[] fieldIndexes;
 
@@ -34,7 +33,9 @@ public final class RowWriter implements Closeable {
     RowWriter(CsvWriter csv, List<String> columns) {
         this.csv = csv;
         fieldIndexes = columns.stream().mapToInt(RowCodec.COLUMNS::indexOf).toArray();
-        IntStream.range(0, columns.size()).filter(index -> RowCodec.SIGNED_COLUMNS.contains(columns.get(index))).forEach(signedColumns::set);
+        IntStream.range(0, columns.size())
+                .filter(index -> RowCodec.SIGNED_COLUMNS.contains(columns.get(index)))
+                .forEach(signedColumns::set);
     }
 
     /** Returns the row's Merkle leaf. */

@@ -6,7 +6,8 @@ public final class MediaTypes {
     public static final String CSV = "text/csv";
     /** One JSON document per line. */
     public static final String ZSTANDARD = "application/zstd";
- public static final String JSON_LINES = "application/x-ndjson";
+
+    public static final String JSON_LINES = "application/x-ndjson";
 
     private MediaTypes() {}
 }

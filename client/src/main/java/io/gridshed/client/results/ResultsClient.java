@@ -1,10 +1,6 @@
 package io.gridshed.client.results;
 
-import java.io.IOException;
-import java.io.InputStream;
-import io.gridshed.settlement.results.RowCodec;
 import com.github.luben.zstd.Zstd;
-
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.ApiRequest;
@@ -14,8 +10,11 @@ import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultVersion;
 import io.gridshed.settlement.results.RowChange;
+import io.gridshed.settlement.results.RowCodec;
 import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.SettlementMethod;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -125,7 +124,11 @@ public final class ResultsClient {
 
     /** Streams every page of rows. */
     public Stream<List<ResultRow>> streamRows(RegionalManifest manifest, boolean isTreatedOnly) {
-        return streamPages(manifest.pageCount(), page -> readRows(manifest, page).stream().filter(row -> !isTreatedOnly || row.participant().treated()).toList());
+        return streamPages(
+                manifest.pageCount(),
+                page -> readRows(manifest, page).stream()
+                        .filter(row -> !isTreatedOnly || row.participant().treated())
+                        .toList());
     }
 
     /** Streams every page of rows with the readings that they depend on. */
@@ -178,7 +181,9 @@ public final class ResultsClient {
                 throw e;
             }
             // During an upgrade, a node of release 0.3.0 has only this route.
-            return client.sendRequest(createPageRequest(ResultPaths.ROWS_PATH, manifest, page), ResultResponses.Rows.class).rows();
+            return client.sendRequest(
+                            createPageRequest(ResultPaths.ROWS_PATH, manifest, page), ResultResponses.Rows.class)
+                    .rows();
         }
     }
 

@@ -100,7 +100,12 @@ final class ArchiveService implements AutoCloseable {
     }
 
     boolean isArchiveBehind() {
-        return archiver.getPacer().isArchiveBehind();
+        boolean isBehind = archiver.getPacer().isArchiveBehind();
+        if (isBehind) {
+            archiver.requestListing();
+            writeSignal.notifyWaiter();
+        }
+        return isBehind;
     }
 
     boolean hasConflict() {

@@ -1,7 +1,5 @@
 package io.gridshed.server.results;
 
-import io.gridshed.settlement.results.RowEncoder;
-
 import static io.gridshed.registry.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +29,7 @@ import io.gridshed.server.task.TimedWaiter;
 import io.gridshed.settlement.results.PublishedManifest;
 import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.RegionalView;
+import io.gridshed.settlement.results.RowEncoder;
 import io.gridshed.settlement.results.SummedLoad;
 import io.gridshed.settlement.verification.ResultRow;
 import io.grpc.Status;
@@ -163,7 +162,10 @@ public final class CellResultsClient {
         CompressedJson page = callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.readPage(request));
         return page.getIsStoredPage()
                 ? page.getContent()
-                : ResultEncoding.compressBytes(RowEncoder.encodePage(ResultEncoding.decompressJson(page.getContent(), ResultResponses.Rows.class).rows()).content());
+                : ResultEncoding.compressBytes(RowEncoder.encodePage(
+                                ResultEncoding.decompressJson(page.getContent(), ResultResponses.Rows.class)
+                                        .rows())
+                        .content());
     }
 
     ByteString readProofJson(ProofRequest request) {

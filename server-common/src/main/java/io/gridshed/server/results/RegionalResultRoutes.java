@@ -1,7 +1,5 @@
 package io.gridshed.server.results;
 
-import java.io.OutputStream;
-
 import com.google.protobuf.ByteString;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.MediaTypes;
@@ -16,6 +14,7 @@ import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.settlement.results.DeviceProof;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -100,7 +99,11 @@ public final class RegionalResultRoutes {
                                 .addQueryParameter("treated_only", "Leave out the control group."),
                         ResultResponses.Rows.class,
                         routes::readRows),
-                defineRoute("GET", ResultPaths.CONTENT_PATH, Permission.READ_READINGS, "Read a page of result rows in their compact, signed form")
+                defineRoute(
+                                "GET",
+                                ResultPaths.CONTENT_PATH,
+                                Permission.READ_READINGS,
+                                "Read a page of result rows in their compact, signed form")
                         .respondWithStream(MediaTypes.ZSTANDARD, routes::writeContent),
                 relayJson(
                         defineRoute(
@@ -174,7 +177,9 @@ public final class RegionalResultRoutes {
     }
 
     private void writeContent(Request request, OutputStream output) throws IOException {
-        getClient(request).readPageContent(createPageRequest(request, PageView.PAGE_VIEW_CONTENT, 0)).writeTo(output);
+        getClient(request)
+                .readPageContent(createPageRequest(request, PageView.PAGE_VIEW_CONTENT, 0))
+                .writeTo(output);
     }
 
     private ReadPageRequest createPageRequest(Request request, PageView view, int baseVersion) {
