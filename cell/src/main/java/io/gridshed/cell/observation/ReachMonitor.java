@@ -1,5 +1,8 @@
 package io.gridshed.cell.observation;
 
+import java.util.Comparator;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.gridshed.cell.control.CellControl;
 import io.gridshed.cellstate.AssignmentChange;
@@ -42,7 +45,10 @@ public final class ReachMonitor {
     /** The standard error of the confirmed fraction is then 0.5%. */
     private static final int SAMPLE_SIZE = 2000;
 
-    private record Measurement(Timer timer, long startMillis, RoaringBitmap sample) {}
+    /** A cancel of thousands of feeder events must not cause thousands of queries, so only the largest are measured. */
+    private static final int MAX_MEASUREMENT_COUNT = 8;
+
+    private record Measurement(Timer timer, long startMillis, int deviceCount, Supplier<RoaringBitmap> getSample) {}
 
     private final CellObservations observations;
     private final Timer eventTimer;
@@ -83,6 +89,10 @@ public final class ReachMonitor {
             }
         }
         examinedIndex = appliedIndex;
+        measurements.sort(Comparator.comparingInt(Measurement::deviceCount).reversed());
+        measurements
+                .subList(Math.min(measurements.size(), MAX_MEASUREMENT_COUNT), measurements.size())
+                .clear();
         measurements.removeIf(measurement -> finishIfDue(measurement, nowMillis));
     }
 
@@ -124,12 +134,16 @@ public final class ReachMonitor {
     private void startMeasurement(Timer timer, long startMillis, RoaringBitmap devices) {
         int deviceCount = devices.getCardinality();
         if (deviceCount >= MIN_DEVICE_COUNT) {
-            int sampleSize = Math.min(deviceCount, SAMPLE_SIZE);
-            int[] sample = IntStream.range(0, sampleSize)
-                    .map(index -> devices.select((int) ((long) index * deviceCount / sampleSize)))
-                    .toArray();
-            measurements.add(new Measurement(timer, startMillis, RoaringBitmap.bitmapOf(sample)));
+            measurements.add(new Measurement(timer, startMillis, deviceCount, Suppliers.memoize(() -> drawSample(devices))));
         }
+    }
+
+    private static RoaringBitmap drawSample(RoaringBitmap devices) {
+        int deviceCount = devices.getCardinality();
+        int sampleSize = Math.min(deviceCount, SAMPLE_SIZE);
+        return RoaringBitmap.bitmapOf(IntStream.range(0, sampleSize)
+                .map(index -> devices.select((int) ((long) index * deviceCount / sampleSize)))
+                .toArray());
     }
 
     private boolean finishIfDue(Measurement measurement, long nowMillis) {
@@ -142,12 +156,12 @@ public final class ReachMonitor {
     }
 
     private boolean isReached(Measurement measurement) {
-        RoaringBitmap confirmed = observations.filterConfirmedDevices(measurement.sample());
+        RoaringBitmap confirmed = observations.filterConfirmedDevices(measurement.getSample().get());
         if (confirmed.isEmpty()) {
             return false;
         }
         int awaitedCount = observations.countHeardDevices(
-                RoaringBitmap.andNot(measurement.sample(), confirmed),
+                RoaringBitmap.andNot(measurement.getSample().get(), confirmed),
                 measurement.startMillis() - ONLINE_WINDOW.toMillis());
         return confirmed.getCardinality() >= REACHED_FRACTION * (confirmed.getCardinality() + awaitedCount);
     }

@@ -104,8 +104,8 @@ final class RollingRestart {
     }
 
     /**
-     * Nodes precede connector processes. One that is down cannot drain, and comes last. The leader follows the others, so
-     * that leadership moves once, and a node that is already draining precedes them.
+     * Nodes precede connector processes. One that is down cannot drain, and comes last. Leaders follow the others, so
+     * that leadership moves seldom, and a node that is already draining precedes them.
      */
     private String selectNextProcess(List<String> ids) {
         Function<String, ProcessState> getState = Functions.forMap(monitor.getProcessStates(ids));

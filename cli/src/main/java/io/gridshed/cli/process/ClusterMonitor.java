@@ -96,8 +96,8 @@ public final class ClusterMonitor implements AutoCloseable {
                         new ProcessState(
                                 node.isReady(),
                                 getSiteLog(node).isReady(),
-                                getSiteLog(node).isLeader(),
-                                node.isDraining(),
+                                node.logs().values().stream().anyMatch(NodeInfo.Log::isLeader),
+ node.isDraining(),
                                 node.startedAt())));
         for (ConnectorProcessConfig process : ConnectorConfig.listRunnableProcesses(config.connectors())) {
             if (ids.contains(process.id())) {
