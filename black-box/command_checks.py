@@ -253,7 +253,8 @@ def check_redirects(history: History) -> None:
         site = get_site(entry)
         if not earlier or get_site(earlier[0]) != site:
             continue
-        if any(get_site({"node_id": node_id}) != site for node_id in entry["listed_node_ids"]):
+        # Before 0.4.0, every redirect left the site, and its entry had no such list.
+        if {get_site({"node_id": node_id}) for node_id in entry.get("listed_node_ids", [])} != {site}:
             history.check_case("P4 release before a redirect", not is_curtailment(earlier[0]), entry)
         elif is_curtailment(earlier[0]) and (event_id := earlier[0]["command"]["event_id"]) in history.creates:
             for request, effective_times in list_cancels(history, event_id):

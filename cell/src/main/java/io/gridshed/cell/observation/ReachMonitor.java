@@ -1,7 +1,5 @@
 package io.gridshed.cell.observation;
 
-import java.util.Comparator;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.gridshed.cell.control.CellControl;
@@ -17,8 +15,10 @@ import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -134,7 +134,8 @@ public final class ReachMonitor {
     private void startMeasurement(Timer timer, long startMillis, RoaringBitmap devices) {
         int deviceCount = devices.getCardinality();
         if (deviceCount >= MIN_DEVICE_COUNT) {
-            measurements.add(new Measurement(timer, startMillis, deviceCount, Suppliers.memoize(() -> drawSample(devices))));
+            measurements.add(
+                    new Measurement(timer, startMillis, deviceCount, Suppliers.memoize(() -> drawSample(devices))));
         }
     }
 
@@ -156,7 +157,8 @@ public final class ReachMonitor {
     }
 
     private boolean isReached(Measurement measurement) {
-        RoaringBitmap confirmed = observations.filterConfirmedDevices(measurement.getSample().get());
+        RoaringBitmap confirmed =
+                observations.filterConfirmedDevices(measurement.getSample().get());
         if (confirmed.isEmpty()) {
             return false;
         }

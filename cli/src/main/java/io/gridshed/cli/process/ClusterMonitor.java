@@ -97,7 +97,7 @@ public final class ClusterMonitor implements AutoCloseable {
                                 node.isReady(),
                                 getSiteLog(node).isReady(),
                                 node.logs().values().stream().anyMatch(NodeInfo.Log::isLeader),
- node.isDraining(),
+                                node.isDraining(),
                                 node.startedAt())));
         for (ConnectorProcessConfig process : ConnectorConfig.listRunnableProcesses(config.connectors())) {
             if (ids.contains(process.id())) {
