@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import io.gridshed.cli.cluster.TopologyPublisher;
 import io.gridshed.cli.operator.InProcessCluster;
 import io.gridshed.cli.operator.InProcessCluster.Output;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.files.format.Mappers;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
@@ -57,6 +59,7 @@ class ReleasedDataTest {
                             .isEqualTo("pending"));
             assertReleasedState(cluster);
             runCommand("backup create", directory.resolve("new-backup"));
+            finalizeUpgrade(cluster);
         }
         try (var cluster = fixture.startCluster()) {
             assertReleasedState(cluster);
@@ -110,6 +113,17 @@ class ReleasedDataTest {
 
         runAudit(directory.resolve("export"), versions);
         runAudit(directory.resolve("proof.json"), versions);
+    }
+
+    /** A connector's process that does not run would postpone the finalization. */
+    private void finalizeUpgrade(InProcessCluster cluster) throws IOException {
+        ClusterConfig config = cluster.directory.readConfig();
+        if (!config.connectors().isEmpty()) {
+            assertThat(cluster.runCli("cluster upgrade finalize").err())
+                    .contains("members=[acme-north-1] do not answer");
+            TopologyPublisher.publishTopology(cluster.directory, config.withConnectors(List.of()));
+        }
+        runCommand("cluster upgrade finalize");
     }
 
     private void assertReleasedState(InProcessCluster cluster) throws Exception {
