@@ -20,13 +20,13 @@ We did not add a signed record per home, program and interval range, which the [
 
 ## Measured
 
-`result_speed.py` on 8 reserved cores, with one cell of 1,100,929 rows. Both builds export the same 1,395,268 lines:
+`result_speed.py` on 8 reserved cores, with one cell of 1,100,929 rows. Two alternating runs each, which all export the same 1,395,268 lines:
 
 | | 0.3.0 | Now |
 |---|---|---|
-| Time, with 2 s of the CLI's start, s | 44.0 | 10.0 |
-| CPU of the center, s | 75 | 35 |
-| CPU of the cell, s | 31 | 12 |
+| Time, with 2 s of the CLI's start, s | 44.0, 44.8 | 10.0, 10.4 |
+| CPU of the center, s | 75, 78 | 35, 34 |
+| CPU of the cell, s | 31, 32 | 12, 12 |
 
 `LedgerBenchmark` has no network, replicas or accounts, and checks the number of lines and their sum. One run each, with 1 GB of heap, on 6 cores that other programs saturated:
 

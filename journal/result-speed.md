@@ -40,12 +40,12 @@ The rows, manifests and log entries are the same bytes as before.
 The first two rows are one run each, so the change of encoding gained nothing measurable. It stays, because Java serialization's class filter silently ended all sharing of pages when packages were renamed.
 The changes of the last row were timed only together. In the profiles, dividing intervals fell from 21% of the old samples to 5% of the new ones.
 
-On 8 reserved cores, which three voters and the center share, with 1,100,929 rows and 2 s of the CLI's start included:
+On 8 reserved cores, which three voters and the center share, with 1,100,929 rows and 2 s of the CLI's start included. Two alternating runs each:
 
 | Time, s | 0.3.0 | Now |
 |---|---|---|
-| The first result | 19.6 | 12.0 |
-| A request that changes nothing | 12.1 | 6.6 |
+| The first result | 19.6, 16.2 | 12.0, 11.5 |
+| A request that changes nothing | 12.1, 11.6 | 6.6, 7.2 |
 
 ## Rejected without building
 
@@ -63,5 +63,14 @@ The workers' profile is flat, at 17 µs per row. A voter's 24 s of CPU would be 
 ## Export and audit
 
 The route `content` relays a stored page, so rows no longer pass through JSON on three machines. The CLI formats pages, checks hashes and recomputes rows on up to eight cores.
+
+For the same rows, one run each on cores whose other load differed, so only the CPU times compare:
+
+| Command | Time before, s | Now | CPU of servers and CLI before, s | Now |
+|---|---|---|---|---|
+| `export --no-readings` | 28 | 11 | 89 | 43 |
+| `audit --no-readings` | 12 | 7 | 14 (CLI only) | 16 |
+| `export` | 38 | 19 | 98 | 75 |
+| `audit` | 41 | 20 | 45 (CLI only) | 45 |
 
 One thread still reads the audit's CSV files, twice, since every row needs the sums of all controls. A page with its readings is still JSON, from one voter.

@@ -21,6 +21,6 @@ public record RunResources(
     }
 
     PaymentWorkspace openWorkspace() {
-        return new PaymentWorkspace(workers, bufferBytes, openTemporaryFile);
+        return new PaymentWorkspace(workers, bufferBytes, new WorkspaceFile(openTemporaryFile));
     }
 }

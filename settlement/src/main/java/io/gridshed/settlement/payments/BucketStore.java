@@ -41,7 +41,7 @@ final class BucketStore {
             bucket.totalLength += contents[index].length;
             bufferedBytes += contents[index].length;
         }
-        if (bufferedBytes > workspace.bufferBytes) {
+        if (bufferedBytes > workspace.bufferBytes()) {
             writeBuffers();
         }
     }
@@ -57,8 +57,11 @@ final class BucketStore {
         }
         ByteBuffer content = ByteBuffer.allocate(bucket.totalLength);
         for (int index = 0; index < bucket.positions.size(); index++) {
-            workspace.readBytes(
-                    bucket.positions.getLong(index), content.limit(content.position() + bucket.lengths.getInt(index)));
+            workspace
+                    .storage()
+                    .readBytes(
+                            bucket.positions.getLong(index),
+                            content.limit(content.position() + bucket.lengths.getInt(index)));
         }
         return content.limit(bucket.totalLength)
                 .put(bucket.buffered.toByteArray())
@@ -86,7 +89,7 @@ final class BucketStore {
     private void writeBatch(List<Bucket> batch, int batchBytes) {
         ByteBuffer content = ByteBuffer.allocate(batchBytes);
         batch.forEach(bucket -> content.put(bucket.buffered.toByteArray()));
-        long position = workspace.appendBytes(content.flip());
+        long position = workspace.storage().appendBytes(content.flip());
         for (Bucket bucket : batch) {
             bucket.positions.add(position);
             bucket.lengths.add(bucket.buffered.size());

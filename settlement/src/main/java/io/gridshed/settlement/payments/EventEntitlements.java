@@ -74,7 +74,7 @@ public final class EventEntitlements implements Entitlements {
         PaymentWorkspace workspace = measurements.getWorkspace();
         measuredLines = new BucketStore(workspace);
         workspace
-                .mapper
+                .mapper()
                 .mapInOrder(measurements.getBuckets().stream().boxed(), this::sumBucket)
                 .forEachOrdered(bucket -> {
                     estimatedHomeCount += bucket.estimatedHomeCount;
@@ -85,7 +85,7 @@ public final class EventEntitlements implements Entitlements {
         sumsByProgram.forEach(this::dividePool);
         Map<String, TieCounts> totalTies = new HashMap<>();
         workspace
-                .mapper
+                .mapper()
                 .mapInOrder(getBuckets().stream().boxed(), bucket -> Map.entry(bucket, countTies(bucket)))
                 .forEachOrdered(bucket -> bucket.getValue().forEach((program, ties) -> {
                     getDivision(program)
