@@ -49,6 +49,10 @@ run_cli() {
       # So many devices would fill that heap's old generation. This alignment keeps 4-byte references up to 64 GB.
       command_options+=" -XX:ObjectAlignmentInBytes=16 -XX:InitialRAMPercentage=50 -XX:NewRatio=7"
     fi
+    if [[ "$1 ${2:-}" == "bench machines" ]]; then
+      # A fleet's machine runs nothing else, and the process on a server's machine touches little of its heap.
+      command_options+=" -XX:InitialRAMPercentage=70 -XX:MaxRAMPercentage=70 -XX:NewRatio=5"
+    fi
   elif [[ ${1:-} == simulate ]]; then
     # The JVM would otherwise retain the blocked virtual threads of every finished seed.
     command_options="-XX:+UseSerialGC -Xmx1g -Xmn512m -Djdk.trackAllThreads=false"

@@ -70,7 +70,11 @@ final class AgentRecords {
         for (int offset = 0; offset < WORDS_PER_AGENT; offset += WORDS_PER_CACHE_LINE) {
             sum += words[agentSlot * WORDS_PER_AGENT + offset];
         }
-        return sum + bytes[agentSlot * BYTES_PER_AGENT];
+        // An array starts within a cache line, so each part also reaches into one more.
+        return sum
+                + words[(agentSlot + 1) * WORDS_PER_AGENT - 1]
+                + bytes[agentSlot * BYTES_PER_AGENT]
+                + bytes[(agentSlot + 1) * BYTES_PER_AGENT - 1];
     }
 
     long prefetchSessions(int agentSlot) {

@@ -2,6 +2,7 @@ package io.gridshed.cli.bench;
 
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.deployment.LocalDeployment;
+import io.gridshed.cli.machines.MachinesCommand;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.report.Report;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "bench",
-        subcommands = OverloadCommand.class,
+        subcommands = {OverloadCommand.class, MachinesCommand.class},
         description = "Run scenarios on this machine, and print reach times, server CPU and memory. Exits with 1 on any"
                 + " violation.")
 public final class BenchCommand implements Callable<Integer> {

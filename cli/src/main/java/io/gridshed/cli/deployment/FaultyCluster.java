@@ -1,11 +1,17 @@
 package io.gridshed.cli.deployment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.cli.process.Programs;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.scenario.Scenario;
+import io.gridshed.simulator.scenario.Step;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,17 +19,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The server processes of a local cluster, and the faults that can be applied to them. Thread-safe. */
+/** The server processes of a cluster that run on this machine, and the faults that can be applied to them. Thread-safe. */
 public final class FaultyCluster implements AutoCloseable {
     private final ClusterDirectory directory;
     private final ClusterConfig config;
     private final NodeProcesses processes;
-    private final @Nullable ServerNetwork network;
+    private final List<String> ownIds;
+    private final @Nullable FaultyNetwork network;
     private final ServerClocks clocks;
     private final Set<String> pausedNodeIds = ConcurrentHashMap.newKeySet();
     private final Set<String> unpoweredNodeIds = ConcurrentHashMap.newKeySet();
@@ -32,12 +41,21 @@ public final class FaultyCluster implements AutoCloseable {
     private boolean isClosed;
 
     /** @param network null if the nodes dial each other directly, which rules out link faults and power cuts */
-    public FaultyCluster(ClusterDirectory directory, ClusterConfig config, @Nullable ServerNetwork network)
+    public FaultyCluster(ClusterDirectory directory, ClusterConfig config, @Nullable FaultyNetwork network)
             throws IOException {
+        this(directory, config, NodeProcesses.listProcessIds(config), network);
+    }
+
+    /** @param ownIds the processes of this machine */
+    public FaultyCluster(
+            ClusterDirectory directory, ClusterConfig config, List<String> ownIds, @Nullable FaultyNetwork network)
+            throws IOException {
+        this.ownIds = ownIds;
         this.directory = directory;
         this.config = config;
         this.network = network;
-        processes = new NodeProcesses(directory, config.nodes().size());
+        processes = new NodeProcesses(
+                directory, Math.min(ownIds.size(), config.nodes().size()));
         clocks = new ServerClocks(directory.resolvePath("clocks"));
     }
 
@@ -80,9 +98,33 @@ public final class FaultyCluster implements AutoCloseable {
         return clocks;
     }
 
-    public ServerNetwork getNetwork() {
+    public List<String> getOwnIds() {
+        return ownIds;
+    }
+
+    public boolean ownsAllNodes() {
+        return ownIds.containsAll(config.getNodeIds());
+    }
+
+    /** Returns whether a process of this machine is neither paused nor without power. */
+    public boolean isRunning(String nodeId) {
+        return !pausedNodeIds.contains(nodeId) && !unpoweredNodeIds.contains(nodeId);
+    }
+
+    /** Gives each clock its offset under {@code scenario}, and starts the processes. */
+    public void startNodes(Scenario scenario) throws IOException {
+        for (String nodeId : ownIds) {
+            int index = NodeProcesses.listProcessIds(config).indexOf(nodeId);
+            double offsetFraction = 2 * RandomStream.drawUniform(scenario.seed(), index, "server-clock") - 1;
+            clocks.stepClock(
+                    nodeId, Math.round(offsetFraction * scenario.clocks().serverOffsetMillisMax()));
+            startNode(nodeId);
+        }
+    }
+
+    public FaultyNetwork getNetwork() {
         if (network == null) {
-            throw new IllegalStateException("The cluster was started without a ServerNetwork");
+            throw new IllegalStateException("The cluster was started without a FaultyNetwork");
         }
         return network;
     }
@@ -95,11 +137,10 @@ public final class FaultyCluster implements AutoCloseable {
         return Set.copyOf(unpoweredNodeIds);
     }
 
-    /** Returns a node's identifier for each time that it has exited by itself. */
-    public synchronized List<String> findCrashedNodeIds() {
-        return Stream.concat(
-                        crashedNodeIds.stream(),
-                        NodeProcesses.listProcessIds(config).stream().filter(processes::hasCrashed))
+    /** Describes each time that a node has exited by itself. */
+    public synchronized List<String> describeCrashes() {
+        return Stream.concat(crashedNodeIds.stream(), ownIds.stream().filter(processes::hasCrashed))
+                .map(id -> "node " + id + " exited by itself; see " + processes.getLogFile(id))
                 .toList();
     }
 
@@ -112,18 +153,22 @@ public final class FaultyCluster implements AutoCloseable {
         }
         List<String> options = new ArrayList<>(List.of(clocks.getJavaOption(nodeId)));
         if (network != null) {
-            network.restorePower(nodeId);
-            options.add(network.getJavaOption(nodeId));
+            options.addAll(network.connectNode(nodeId));
         }
         processes.startNode(nodeId, /* isSupervised= */ true, options);
         unpoweredNodeIds.remove(nodeId);
     }
 
-    /** Kills the nodes silently. Their unsynced writes survive, because the machine's page cache does. */
+    /**
+     * Stops the nodes silently. Their unsynced writes survive, because the machine's page cache does. A process whose end the network
+     * cannot hide is suspended until its restart.
+     */
     public void cutPower(Collection<String> nodeIds) {
         unpoweredNodeIds.addAll(nodeIds);
-        nodeIds.forEach(getNetwork()::cutPower);
-        processes.killNodes(nodeIds);
+        Map<Boolean, List<String>> idsByIsSilenced =
+                nodeIds.stream().collect(Collectors.partitioningBy(getNetwork()::silenceNode));
+        sendSignal("STOP", requireNonNull(idsByIsSilenced.get(false)));
+        processes.killNodes(requireNonNull(idsByIsSilenced.get(true)));
         pausedNodeIds.removeAll(nodeIds);
     }
 
@@ -133,13 +178,21 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     public void resumeNodes(Collection<String> nodeIds) throws IOException, InterruptedException {
-        sendSignal("CONT", nodeIds);
+        sendSignal(
+                "CONT",
+                nodeIds.stream().filter(id -> !unpoweredNodeIds.contains(id)).toList());
         pausedNodeIds.removeAll(nodeIds);
     }
 
-    /** Copies every node's directory for {@link ServerStep.Disk#OLD}, with one node paused at a time. */
-    public void saveDisks() throws IOException, InterruptedException {
-        for (String nodeId : config.getNodeIds()) {
+    /** Copies every node's directory if {@code scenario} needs {@link ServerStep.Disk#OLD}, with one node paused at a time. */
+    public void saveDisks(Scenario scenario) throws IOException, InterruptedException {
+        if (scenario.timeline().stream()
+                .noneMatch(step -> step.action() instanceof Step.OnServers(ServerStep.Restart restart)
+                        && restart.disk() == ServerStep.Disk.OLD)) {
+            return;
+        }
+        for (String nodeId :
+                config.getNodeIds().stream().filter(ownIds::contains).toList()) {
             pauseNodes(List.of(nodeId));
             copyDirectory(directory.getNodeDirectory(nodeId), getSavedDisk(nodeId));
             resumeNodes(List.of(nodeId));
@@ -148,6 +201,7 @@ public final class FaultyCluster implements AutoCloseable {
 
     public void restartNodes(Collection<String> nodeIds, ServerStep.Disk disk) throws IOException {
         cutPower(nodeIds);
+        processes.killNodes(nodeIds);
         for (String nodeId : nodeIds) {
             Path nodeDirectory = directory.getNodeDirectory(nodeId);
             boolean hasDisk = config.getNodeIds().contains(nodeId);
@@ -167,7 +221,8 @@ public final class FaultyCluster implements AutoCloseable {
             network.healLinks();
         }
         resumeNodes(getPausedNodeIds());
-        for (String nodeId : NodeProcesses.listProcessIds(config)) {
+        processes.killNodes(getUnpoweredNodeIds());
+        for (String nodeId : ownIds) {
             if (processes.findProcess(nodeId).isEmpty()) {
                 startNode(nodeId);
             }
@@ -177,7 +232,7 @@ public final class FaultyCluster implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         isClosed = true;
-        processes.killNodes(NodeProcesses.listProcessIds(config));
+        processes.killNodes(ownIds);
         if (network != null) {
             network.close();
         }
@@ -187,7 +242,7 @@ public final class FaultyCluster implements AutoCloseable {
         return directory.resolvePath("old-disks").resolve(nodeId);
     }
 
-    private void sendSignal(String signal, Collection<String> nodeIds) throws IOException, InterruptedException {
+    private void sendSignal(String signal, Collection<String> nodeIds) {
         List<String> processIds = nodeIds.stream()
                 .flatMap(id -> processes.findProcess(id).stream())
                 .map(process -> Long.toString(process.pid()))
@@ -196,10 +251,7 @@ public final class FaultyCluster implements AutoCloseable {
             return;
         }
         // The JDK sends only SIGTERM and SIGKILL. The shell's kill needs no package beyond the shell.
-        String command = "kill -" + signal + " " + String.join(" ", processIds);
-        if (new ProcessBuilder("sh", "-c", command).inheritIO().start().waitFor() != 0) {
-            throw new IOException("'" + command + "' failed");
-        }
+        Programs.runProgram(List.of("sh", "-c", "kill -" + signal + " " + String.join(" ", processIds)));
     }
 
     private static void copyDirectory(Path source, Path destination) throws IOException {

@@ -1,16 +1,13 @@
 package io.gridshed.cli.deployment;
 
 import io.gridshed.cli.process.ClusterMonitor;
-import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.cluster.ClusterInitializer;
-import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.history.HistoryWriter;
-import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.Scenario;
@@ -94,21 +91,18 @@ public final class LocalDeployment implements Deployment {
     public ServerStepExecutor prepareTimeline(
             Scenario scenario, HistoryWriter history, Consumer<String> progressListener)
             throws IOException, InterruptedException {
-        if (scenario.timeline().stream()
-                .anyMatch(step -> step.action() instanceof Step.OnServers(ServerStep.Restart restart)
-                        && restart.disk() == ServerStep.Disk.OLD)) {
-            cluster.saveDisks();
-            monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
-        }
-        return new ServerStepRunner(cluster, monitor, history, progressListener)::runStep;
+        cluster.saveDisks(scenario);
+        monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
+        var selections = new ServerSelections(
+                cluster.getConfig(), monitor, cluster.getConfig().getSiteNames(), cluster::isRunning);
+        var runner = new ServerStepRunner(cluster, monitor, history, progressListener);
+        return (step, saveAs, startedCallback) ->
+                runner.runStep(step, selections.selectNodes(step, saveAs), startedCallback);
     }
 
     @Override
     public List<String> recoverCluster() throws IOException, InterruptedException {
-        List<String> crashes = cluster.findCrashedNodeIds().stream()
-                .map(id -> "node " + id + " exited by itself; see "
-                        + cluster.getProcesses().getLogFile(id))
-                .toList();
+        List<String> crashes = cluster.describeCrashes();
         cluster.endFaults();
         monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
         return crashes;
@@ -129,15 +123,10 @@ public final class LocalDeployment implements Deployment {
     }
 
     private void startNodes(Scenario scenario, Consumer<String> progressListener) throws IOException {
-        List<String> nodeIds = NodeProcesses.listProcessIds(cluster.getConfig());
+
         progressListener.accept("Starting %d server processes in %s"
-                .formatted(nodeIds.size(), directory.configFile().getParent()));
-        for (int index = 0; index < nodeIds.size(); index++) {
-            double offsetFraction = 2 * RandomStream.drawUniform(scenario.seed(), index, "server-clock") - 1;
-            long offsetMillis = Math.round(offsetFraction * scenario.clocks().serverOffsetMillisMax());
-            cluster.getClocks().stepClock(nodeIds.get(index), offsetMillis);
-            cluster.startNode(nodeIds.get(index));
-        }
+                .formatted(cluster.getOwnIds().size(), directory.configFile().getParent()));
+        cluster.startNodes(scenario);
         monitor.waitUntilReady(cluster.getProcesses(), _ -> {});
     }
 

@@ -31,7 +31,7 @@ import java.util.function.BiFunction;
  * the dialing node. A proxy there knows the source from the address and the destination from the port. This needs the
  * whole of 127.0.0.0/8 on the loopback interface, as on Linux.
  */
-public final class ServerNetwork implements AutoCloseable {
+public final class ServerNetwork implements FaultyNetwork {
     private static final String HOST_SUFFIX = ".gridshed.test";
 
     private final Path hostsDirectory;
@@ -102,28 +102,35 @@ public final class ServerNetwork implements AutoCloseable {
         return "-Djdk.net.hosts.file=" + hostsDirectory.resolve(nodeId);
     }
 
-    /** Blocks or opens the direction from {@code sourceId} to {@code destinationId}. */
-    public void setPartitioned(String sourceId, String destinationId, boolean isPartitioned) {
-        getLink(sourceId, destinationId).setBlocked(ServerLink.Blocker.PARTITION, isPartitioned);
+    @Override
+    public void setPartitioned(List<String> sourceIds, List<String> destinationIds, boolean isPartitioned) {
+        for (String sourceId : sourceIds) {
+            destinationIds.forEach(id -> getLink(sourceId, id).setBlocked(ServerLink.Blocker.PARTITION, isPartitioned));
+        }
     }
 
+    @Override
     public void healLinks() {
         links.values().forEach(link -> link.setBlocked(ServerLink.Blocker.PARTITION, false));
     }
 
     /** Silences a node: its peers get neither data nor a reset. */
-    public void cutPower(String nodeId) {
+    @Override
+    public boolean silenceNode(String nodeId) {
         setPowerCut(nodeId, true);
+        return true;
     }
 
     /** Resets the connections of the node's previous process, and lets new ones through. */
-    public void restorePower(String nodeId) {
+    @Override
+    public List<String> connectNode(String nodeId) {
         nodeIdsByConnection.forEach((connection, nodeIds) -> {
             if (nodeIds.contains(nodeId)) {
                 connection.close();
             }
         });
         setPowerCut(nodeId, false);
+        return List.of(getJavaOption(nodeId));
     }
 
     @Override

@@ -1,13 +1,8 @@
 package io.gridshed.cli.deployment;
 
 import io.gridshed.cli.process.ClusterMonitor;
-import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.config.ConnectorProcessConfig;
-import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.http.NodeInfo;
 import io.gridshed.registry.format.EnumNames;
-import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
@@ -17,20 +12,13 @@ import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Performs the server steps of a timeline on a local cluster, and records them in the history. Thread-safe. */
+/** Performs the server steps of a timeline on the nodes of this machine, and records them in the history. Thread-safe. */
 public final class ServerStepRunner {
-    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
     private final FaultyCluster cluster;
     private final ClusterConfig config;
@@ -38,7 +26,6 @@ public final class ServerStepRunner {
     private final HistoryWriter history;
     private final UpgradeSteps upgradeSteps;
     private final Consumer<String> progressListener;
-    private final Map<String, List<String>> nodeIdsBySavedName = new ConcurrentHashMap<>();
 
     public ServerStepRunner(
             FaultyCluster cluster, ClusterMonitor monitor, HistoryWriter history, Consumer<String> progressListener) {
@@ -51,17 +38,20 @@ public final class ServerStepRunner {
     }
 
     /** Runs {@code startedCallback} once a step with a duration has taken effect. */
-    public void runStep(ServerStep step, @Nullable String saveAs, Runnable startedCallback)
+    public void runStep(ServerStep step, ServerSelections.Selection selection, Runnable startedCallback)
             throws IOException, InterruptedException {
-        List<String> nodeIds = selectNodeIds(step.getSelectors().getFirst());
-        if (saveAs != null) {
-            nodeIdsBySavedName.put(saveAs, nodeIds);
-        }
         switch (step) {
-            case ServerStep.OnServers onServers -> runOnServers(onServers, nodeIds, startedCallback);
+            case ServerStep.OnServers onServers -> {
+                List<String> nodeIds = listOwnIds(selection.nodeIds());
+                if (!nodeIds.isEmpty() || cluster.ownsAllNodes()) {
+                    runOnServers(onServers, nodeIds, startedCallback);
+                }
+            }
             case ServerStep.OnLinks onLinks ->
                 runOnLinks(
-                        onLinks, new Links(nodeIds, selectNodeIds(onLinks.to()), onLinks.direction()), startedCallback);
+                        onLinks,
+                        new Links(selection.nodeIds(), selection.peerIds(), onLinks.direction()),
+                        startedCallback);
         }
     }
 
@@ -156,15 +146,34 @@ public final class ServerStepRunner {
         }
     }
 
+    /** Of several machines, each blocks and records what its own nodes receive. */
     private void setPartitioned(Links links, boolean isPartitioned) {
+        if (cluster.ownsAllNodes()) {
+            applyPartition(links, isPartitioned);
+            return;
+        }
+        applyIncomingPartition(links.sourceIds(), links.destinationIds(), isPartitioned);
+        if (links.direction() == ServerStep.Direction.BOTH) {
+            applyIncomingPartition(links.destinationIds(), links.sourceIds(), isPartitioned);
+        }
+    }
+
+    private void applyIncomingPartition(List<String> sourceIds, List<String> destinationIds, boolean isPartitioned) {
+        if (!listOwnIds(destinationIds).isEmpty()) {
+            applyPartition(
+                    new Links(sourceIds, listOwnIds(destinationIds), ServerStep.Direction.ONE_WAY), isPartitioned);
+        }
+    }
+
+    private List<String> listOwnIds(List<String> ids) {
+        return ids.stream().filter(cluster.getOwnIds()::contains).toList();
+    }
+
+    private void applyPartition(Links links, boolean isPartitioned) {
         long startedMicros = ReferenceClock.getMicros();
-        for (String sourceId : links.sourceIds()) {
-            for (String destinationId : links.destinationIds()) {
-                cluster.getNetwork().setPartitioned(sourceId, destinationId, isPartitioned);
-                if (links.direction() == ServerStep.Direction.BOTH) {
-                    cluster.getNetwork().setPartitioned(destinationId, sourceId, isPartitioned);
-                }
-            }
+        cluster.getNetwork().setPartitioned(links.sourceIds(), links.destinationIds(), isPartitioned);
+        if (links.direction() == ServerStep.Direction.BOTH) {
+            cluster.getNetwork().setPartitioned(links.destinationIds(), links.sourceIds(), isPartitioned);
         }
         recordFault(
                 startedMicros,
@@ -172,81 +181,6 @@ public final class ServerStepRunner {
                 links.sourceIds(),
                 links.destinationIds(),
                 EnumNames.formatConstant(links.direction()));
-    }
-
-    private List<String> selectNodeIds(ServerSelector selector) {
-        List<String> savedNodeIds = selector.subsetOf() == null
-                ? NodeProcesses.listProcessIds(config)
-                : Objects.requireNonNull(nodeIdsBySavedName.get(selector.subsetOf()));
-        List<String> selected = new ArrayList<>();
-        for (String site : selector.listSites(config)) {
-            if (selector.connector() != null
-                    || (selector.subsetOf() != null && !config.getNodeIds().containsAll(savedNodeIds))) {
-                selected.addAll(selectConnectorProcessIds(selector, site, savedNodeIds));
-                continue;
-            }
-            List<String> matching = config.getSiteNodes(site).stream()
-                    .filter(createZoneFilter(site, selector.zone()))
-                    .map(NodeConfig::id)
-                    .filter(savedNodeIds::contains)
-                    .filter(id -> selector.node() == null || id.equals(selector.node()))
-                    .toList();
-            if (selector.role() == ServerSelector.Role.ALL || matching.isEmpty()) {
-                selected.addAll(matching);
-                continue;
-            }
-            // A site without a leader has no node in that role; the step then skips it, and the history shows that.
-            Optional<String> leaderId = waitForLeader(site);
-            boolean isLeaderExpected = selector.role() == ServerSelector.Role.LEADER;
-            matching.stream()
-                    .filter(id -> leaderId.equals(Optional.of(id)) == isLeaderExpected && isRunning(id))
-                    .findFirst()
-                    .ifPresent(selected::add);
-        }
-        return selected;
-    }
-
-    private List<String> selectConnectorProcessIds(ServerSelector selector, String region, List<String> savedIds) {
-        String name = Objects.requireNonNullElse(selector.connector(), ServerSelector.ALL_CONNECTORS);
-        return config.connectors().stream()
-                .filter(connector -> name.equals(ServerSelector.ALL_CONNECTORS) || name.equals(connector.name()))
-                .flatMap(connector -> connector.listProcesses(region).stream()
-                        .skip(selector.role() == ServerSelector.Role.FOLLOWER ? 1 : 0)
-                        .limit(selector.role() == ServerSelector.Role.ALL ? Long.MAX_VALUE : 1))
-                .map(ConnectorProcessConfig::id)
-                .filter(id -> savedIds.contains(id) && (selector.node() == null || id.equals(selector.node())))
-                .toList();
-    }
-
-    private Predicate<NodeConfig> createZoneFilter(String site, @Nullable String zone) {
-        if (!ServerSelector.LEADER_ZONE.equals(zone)) {
-            return node -> zone == null || zone.equals(node.zone());
-        }
-        Optional<NodeConfig> leader = waitForLeader(site).map(config::getNode);
-        return node -> leader.filter(node::sharesZoneWith).isPresent();
-    }
-
-    private Optional<String> waitForLeader(String site) {
-        List<String> leaderIds = new ArrayList<>();
-        Polling.waitUntil(ELECTION_TIMEOUT, () -> {
-            List<String> runningNodeIds = config.getVoters(site).stream()
-                    .map(NodeConfig::id)
-                    .filter(this::isRunning)
-                    .toList();
-            monitor.getNodes(runningNodeIds).values().stream()
-                    .filter(node -> ClusterMonitor.getSiteLog(node).isLeader())
-                    .max(Comparator.comparingLong(
-                            node -> ClusterMonitor.getSiteLog(node).term()))
-                    .map(NodeInfo::nodeId)
-                    .ifPresent(leaderIds::add);
-            return !leaderIds.isEmpty();
-        });
-        return leaderIds.stream().findFirst();
-    }
-
-    private boolean isRunning(String nodeId) {
-        return !cluster.getPausedNodeIds().contains(nodeId)
-                && !cluster.getUnpoweredNodeIds().contains(nodeId);
     }
 
     private void recordFault(

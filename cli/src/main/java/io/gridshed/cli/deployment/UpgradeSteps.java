@@ -121,15 +121,13 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
     private void awaitReadiness(List<String> processIds) throws IOException {
         if (!Polling.waitUntil(
                 READINESS_TIMEOUT,
-                () -> !cluster.findCrashedNodeIds().isEmpty()
+                () -> !cluster.describeCrashes().isEmpty()
                         || monitor.listReadyIds(processIds).size() == processIds.size())) {
             throw new IOException(
                     "processes=%s are not all ready after %d s".formatted(processIds, READINESS_TIMEOUT.toSeconds()));
         }
-        if (!cluster.findCrashedNodeIds().isEmpty()) {
-            throw new IOException("processes=%s have exited. See %s"
-                    .formatted(
-                            cluster.findCrashedNodeIds(), cluster.getDirectory().resolvePath("logs")));
+        if (!cluster.describeCrashes().isEmpty()) {
+            throw new IOException(String.join("; ", cluster.describeCrashes()));
         }
     }
 }

@@ -24,13 +24,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,20 +49,8 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "A new or empty directory.")
     private Path outputDirectory;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
-    private @Nullable Long seed;
-
-    @Option(
-            names = "--device-count",
-            paramLabel = "N",
-            description = "Replaces the file's device_count, and scales every target_mw in proportion.")
-    private @Nullable Integer deviceCount;
-
-    @Option(
-            names = "--set",
-            paramLabel = "KEY=VALUE",
-            description = "Replaces any key of the file, for example fleet.load_model=statistical.")
-    private Map<String, String> valuesByKey = new LinkedHashMap<>();
+    @Mixin
+    private ScenarioOverrideOptions overrides;
 
     @Option(
             names = "--data-dir",
@@ -100,8 +87,7 @@ final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ScenarioFiles.Resolved resolved =
-                ScenarioFiles.readScenario(file, new ScenarioFiles.Overrides(seed, deviceCount, valuesByKey));
+        ScenarioFiles.Resolved resolved = overrides.readScenario(file);
         Consumer<String> progress = command.commandLine().getErr()::println;
         checkShard();
         checkPreviousRelease(resolved.scenario());

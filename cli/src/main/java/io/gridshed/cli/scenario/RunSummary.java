@@ -8,11 +8,11 @@ import java.io.PrintWriter;
 import java.util.Locale;
 
 /** Prints the main figures of a finished run. */
-final class RunSummary {
+public final class RunSummary {
     private RunSummary() {}
 
     /** Prints all figures and then the summary. Returns the run's exit status. */
-    static int printReport(RunResult result, PrintWriter output) {
+    public static int printReport(RunResult result, PrintWriter output) {
         output.println();
         ReportText.formatReport(result.report()).forEach(output::println);
         return printSummary(result, output);

@@ -170,8 +170,8 @@ final class ConsoleCluster implements Closeable {
     /** Drops or restores the traffic between the center and {@code region}. Devices and browsers still reach both. */
     void setCutOff(String region, boolean isCutOff) {
         for (NodeConfig node : servers.getConfig().getSiteNodes(ClusterConfig.CENTER)) {
-            servers.getNetwork().setPartitioned(node.id(), region + "-1", isCutOff);
-            servers.getNetwork().setPartitioned(region + "-1", node.id(), isCutOff);
+            servers.getNetwork().setPartitioned(List.of(node.id()), List.of(region + "-1"), isCutOff);
+            servers.getNetwork().setPartitioned(List.of(region + "-1"), List.of(node.id()), isCutOff);
         }
     }
 

@@ -53,7 +53,7 @@ class ServerNetworkTest {
 
     @Test
     void holdsOneDirectionUntilThePartitionHeals() throws IOException {
-        network.setPartitioned("center-1", "north-1", true);
+        network.setPartitioned(List.of("center-1"), List.of("north-1"), true);
         center.getOutputStream().write(1);
         region.getOutputStream().write(2);
 
@@ -65,11 +65,11 @@ class ServerNetworkTest {
 
     @Test
     void hidesAPowerCutUntilPowerReturns() throws IOException {
-        network.cutPower("north-1");
+        network.silenceNode("north-1");
         region.close();
 
         assertThatThrownBy(() -> readByte(center, SILENCE_MILLIS)).isInstanceOf(SocketTimeoutException.class);
-        network.restorePower("north-1");
+        network.connectNode("north-1");
         assertThat(readByte(center, LONG_TIMEOUT_MILLIS)).isEqualTo(-1);
     }
 

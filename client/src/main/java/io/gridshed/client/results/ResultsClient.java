@@ -171,7 +171,7 @@ public final class ResultsClient {
                 DeviceProof.class);
     }
 
-    private List<ResultRow> readRows(RegionalManifest manifest, int page) {
+    public List<ResultRow> readRows(RegionalManifest manifest, int page) {
         try (InputStream content = client.openResponse(createPageRequest(ResultPaths.CONTENT_PATH, manifest, page))) {
             return RowCodec.decodeRows(Zstd.decompress(content.readAllBytes()), manifest.formatVersion());
         } catch (IOException e) {

@@ -10,12 +10,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Writes one process's part of a history directory. Parts have distinct file names, so the directories of several
  * machines merge by copying. Existing files are never overwritten. Thread-safe.
  */
 public final class HistoryWriter implements Closeable {
+    private static final Pattern SERVER_ROWS_NAME =
+            Pattern.compile(BlockFile.SERVER_BASE_NAME + ".*-for([0-9]+)" + Pattern.quote(BlockFile.EXTENSION));
+
     private final Path directory;
     private final boolean isDiscarding;
     private final String partSuffix;
@@ -35,6 +40,11 @@ public final class HistoryWriter implements Closeable {
     /** Opens the writer of one shard of a fleet. */
     public static HistoryWriter createForShard(Path directory, int shardNumber) throws IOException {
         return new HistoryWriter(Files.createDirectories(directory), "-shard" + shardNumber, false);
+    }
+
+    /** Opens the writer of the server faults on one of several machines. */
+    public static HistoryWriter createForServerMachine(Path directory, int machineNumber) throws IOException {
+        return new HistoryWriter(Files.createDirectories(directory), "-machine" + machineNumber, false);
     }
 
     /** Returns a writer that creates no files. */
@@ -69,6 +79,12 @@ public final class HistoryWriter implements Closeable {
     /** Creates the file of the rounds' devices and results' rows that this part reads for {@code ownerShard}. The caller closes it. */
     public BlockFileWriter createServerRows(int ownerShard) throws IOException {
         return createBlockFile(BlockFile.SERVER_BASE_NAME + partSuffix + "-for" + ownerShard + BlockFile.EXTENSION);
+    }
+
+    /** Returns the index of the shard for which {@link #createServerRows} created {@code file}, or -1 for any other file. */
+    public static int findOwnerShard(Path file) {
+        Matcher matcher = SERVER_ROWS_NAME.matcher(file.getFileName().toString());
+        return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
     }
 
     /** Creates {@code devices.csv} of a text history, which exactly one part writes. The caller closes it. */

@@ -13,11 +13,18 @@ public final class ReferenceClock {
 
     private static final long ORIGIN_NANOS = System.nanoTime();
 
+    private static volatile long offsetMicros;
+
     private ReferenceClock() {}
+
+    /** Aligns this clock with that of another machine. Call it before any time is recorded. */
+    public static void setOffset(long micros) {
+        offsetMicros = micros;
+    }
 
     /** Returns microseconds since the Unix epoch. */
     public static long getMicros() {
-        return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+        return ORIGIN_MICROS + offsetMicros + (System.nanoTime() - ORIGIN_NANOS) / 1000;
     }
 
     public static long toMicros(Instant instant) {

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.runner;
 
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.scenario.Scenario;
@@ -31,6 +32,11 @@ public interface Deployment extends AutoCloseable {
 
     /** Returns when every site can be read again, with a description of each node that crashed by itself. */
     List<String> recoverCluster() throws IOException, InterruptedException;
+
+    /** Returns whether the deployment has all shards share the reading of these versions' rows, so that the operator need not. */
+    default boolean deferResultRows(List<RegionalManifest> manifests) {
+        return false;
+    }
 
     @Override
     void close();

@@ -10,6 +10,7 @@ import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.report.DeviceMeasures;
 import io.gridshed.simulator.report.ReportBuilder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +44,10 @@ record DeviceSummary(DeviceFindings findings, DeviceMeasures measures) {
         return summaries.stream().reduce(DeviceSummary::addSummary);
     }
 
-    void writeFile(Path directory, int shardIndex) throws IOException {
-        DeviceMeasures.MAPPER.writeValue(
-                directory.resolve("summary-shard" + shardIndex + ".json").toFile(), this);
+    Path writeFile(Path directory, int shardIndex) throws IOException {
+        return Files.write(
+                directory.resolve("summary-shard" + shardIndex + ".json"),
+                DeviceMeasures.MAPPER.writeValueAsBytes(this));
     }
 
     private DeviceSummary addSummary(DeviceSummary other) {

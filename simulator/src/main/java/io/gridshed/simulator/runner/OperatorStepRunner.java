@@ -83,8 +83,11 @@ final class OperatorStepRunner {
                 fleet.recordMove(request.deviceIds(), destinationRegion);
             }
         }
-        fleet.recordOperatorChange(ReferenceClock.getMicros());
-        fleet.logAcknowledgedReadings();
+        switch (action) {
+            case OperatorStep.RequestResults _ -> fleet.logAcknowledgedReadings();
+            case OperatorStep.SubmitEvent _, OperatorStep.ReadResultVersions _ -> {}
+            default -> fleet.recordOperatorChange(ReferenceClock.getMicros());
+        }
     }
 
     private List<String> getEventIds(String eventId) {

@@ -57,18 +57,18 @@ final class RequestSender {
 
     /** Returns the submitted events that the center has, which includes those whose outcome stayed unknown. */
     List<String> findExistingEventIds(OperatorClient center) {
-        return submittedEventIds.stream()
-                .filter(eventId -> {
+        return ConcurrentRequests.sendRequests(List.copyOf(submittedEventIds), eventId -> {
                     try {
                         center.getEventStatus(eventId);
-                        return true;
+                        return List.of(eventId);
                     } catch (ProblemException e) {
                         if (e.getProblem().status() != HttpURLConnection.HTTP_NOT_FOUND) {
                             throw e;
                         }
-                        return false;
+                        return List.<String>of();
                     }
                 })
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -13,21 +13,17 @@ import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.settlement.results.ResultTotals;
 import io.gridshed.settlement.results.ResultVersion;
 import io.gridshed.settlement.verification.MeterSource;
-import io.gridshed.settlement.verification.ResultFlag;
-import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.SettlementMethod;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.PremisesResultRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
-import io.gridshed.simulator.history.ResultRowRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -83,13 +79,16 @@ final class ResultRecorder {
     }
 
     void readVersions(List<String> eventIds) {
-        for (String eventId : eventIds) {
-            try {
-                client.listVersions(eventId).forEach(version -> recordVersion(version, null));
-            } catch (ProblemException e) {
-                log.printProgress("read_result_versions " + eventId + " failed: " + e.getMessage());
-            }
-        }
+        ConcurrentRequests.sendRequests(eventIds, eventId -> {
+                    try {
+                        client.listVersions(eventId).forEach(version -> recordVersion(version, null));
+                        return List.<String>of();
+                    } catch (ProblemException e) {
+                        return List.of("read_result_versions " + eventId + " failed: " + e.getMessage());
+                    }
+                })
+                .flatMap(List::stream)
+                .forEach(log::printProgress);
     }
 
     /** Reads each region's own chain up to the last requested version. It can have versions that the center has never listed. */
@@ -105,16 +104,11 @@ final class ResultRecorder {
         });
     }
 
-    /** Records the rows of each event's last requested version. This is left until the timeline has ended. */
-    void recordRows(ServerRowWriter output) {
-        lastRequestedByEventId.values().stream()
+    /** Returns the regional manifests of each event's last requested version, whose rows belong in the history. */
+    List<RegionalManifest> listRequestedManifests() {
+        return lastRequestedByEventId.values().stream()
                 .flatMap(version -> version.listRegionalManifests().stream())
-                .toList()
-                .parallelStream()
-                .forEach(manifest -> client.streamRows(manifest, /* isTreatedOnly= */ false)
-                        .forEach(rows -> output.addResultRows(rows.stream()
-                                .map(row -> describeRow(manifest, row))
-                                .toList())));
+                .toList();
     }
 
     /** Settles each requested event on its premises meters. Call it last, because the checker compares rows with devices' readings. */
@@ -140,38 +134,6 @@ final class ResultRecorder {
                 log.printProgress("The premises result of " + eventId + " failed: " + e.getMessage());
             }
         });
-    }
-
-    private static ResultRowRecord describeRow(RegionalManifest manifest, ResultRow row) {
-
-        boolean hasBaseline = !row.flags().contains(ResultFlag.INSUFFICIENT_HISTORY);
-        return new ResultRowRecord(
-                manifest.eventId(),
-                manifest.resolveCell(),
-                manifest.version(),
-                row.participant().deviceId(),
-                (double) row.shedWh(),
-                hasBaseline ? row.meteredWh() : null,
-                hasBaseline ? row.countMeasuredIntervals(manifest.parameters()) : null,
-                Math.max(
-                        0,
-                        manifest.parameters()
-                                .resolveEventFacts()
-                                .findFirstInterval(row.participant().stratum())),
-                !row.participant().treated(),
-                row.participant().excludedIntervals(),
-                findPartialShares(row, manifest.parameters().countWindowIntervals()));
-    }
-
-    private static Map<Integer, Double> findPartialShares(ResultRow row, int windowCount) {
-        Map<Integer, Double> shares = new TreeMap<>();
-        for (int offset = 0; offset < windowCount && row.flags().contains(ResultFlag.SHARED_INTERVALS); offset++) {
-            double share = row.participant().computeShare(offset, offset + 1).computeFraction();
-            if (share > 0 && share < 1) {
-                shares.put(offset, share);
-            }
-        }
-        return shares;
     }
 
     private void recordVersion(ResultVersion version, @Nullable Long requestedMicros) {

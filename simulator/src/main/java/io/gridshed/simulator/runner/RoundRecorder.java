@@ -7,6 +7,7 @@ import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.RoundRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,20 +15,30 @@ import java.util.List;
 final class RoundRecorder {
     private RoundRecorder() {}
 
+    private record RoundSource(String eventId, RegionEventStatus cell, RoundStatus round) {}
+
     /** @throws IOException if a region does not answer, because a history without its rounds cannot be checked */
     static void recordRounds(OperatorClient center, List<String> eventIds, ServerRowWriter output) throws IOException {
-        for (String eventId : eventIds) {
-            EventStatus status = center.getEventStatus(eventId);
+        List<RoundSource> sources = new ArrayList<>();
+        for (EventStatus status : ConcurrentRequests.sendRequests(eventIds, center::getEventStatus)
+                .toList()) {
+            String eventId = status.event().eventId();
             if (!status.unreachableRegions().isEmpty()) {
                 throw new IOException(
                         "Cannot read the rounds of event " + eventId + " in " + status.unreachableRegions());
             }
             for (RegionEventStatus region : status.listCellStatuses()) {
-                for (RoundStatus round : region.rounds()) {
-                    output.addRound(readRound(center, eventId, region, round));
-                }
+                region.rounds().forEach(round -> sources.add(new RoundSource(eventId, region, round)));
             }
         }
+        ConcurrentRequests.sendRequests(sources, source -> {
+                    try {
+                        return readRound(center, source.eventId(), source.cell(), source.round());
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e.getMessage(), e);
+                    }
+                })
+                .forEach(output::addRound);
     }
 
     private static RoundRecord readRound(

@@ -25,13 +25,13 @@ public record RunResult(Report report, CheckReport check, List<String> violation
     static final String VIOLATIONS_FILE = "run-violations.txt";
 
     /**
-     * Checks and measures the devices of one shard, and writes the summary that {@link #evaluateHistory} uses in place of their rows.
+     * Checks and measures the devices of one shard, and returns the file of the summary that {@link #evaluateHistory} uses in place of their rows.
      *
      * @param directory has the binary files of that shard alone, and the JSON Lines files of the operator
      */
-    public static void summarizeShard(Path directory, int shardIndex) throws IOException {
+    public static Path summarizeShard(Path directory, int shardIndex) throws IOException {
         var history = new HistoryReader(directory);
-        DeviceSummary.summarizePartitions(
+        return DeviceSummary.summarizePartitions(
                         history.listPresentPartitions(), new HistoryChecker(history), new ReportBuilder(history))
                 .writeFile(directory, shardIndex);
     }

@@ -2,6 +2,7 @@ package io.gridshed.simulator.runner;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.http.ProblemException;
@@ -106,7 +107,7 @@ public final class ScenarioRunner {
                 if (isOperator) {
                     deployment.recoverCluster().forEach(log::addViolation);
                     try (var serverRows = new ServerRowWriter(history, population, shard.count())) {
-                        run.recordServerState(serverRows);
+                        run.recordServerState(serverRows, deployment);
                     }
                     Files.write(outputDirectory.resolve(RunResult.VIOLATIONS_FILE), log.getViolations());
                 }
@@ -191,6 +192,8 @@ public final class ScenarioRunner {
                 center.sendRequest(ApiRequest.createRequest("GET", "/v1/devices/{}", lastDeviceId), JsonNode.class);
                 return true;
             } catch (ProblemException _) {
+                // A hundred shards must not slow the import down.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
                 return false;
             }
         });

@@ -8,6 +8,7 @@ import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.settlement.results.RegionalManifest;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.Fleet;
@@ -126,13 +127,16 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     }
 
     /** Records the rounds and results of every event. Every site must be reachable. */
-    void recordServerState(ServerRowWriter serverRows) throws IOException {
+    void recordServerState(ServerRowWriter serverRows, Deployment deployment) throws IOException {
         List<String> eventIds = sender.findExistingEventIds(center);
         RoundRecorder.recordRounds(center, eventIds, serverRows);
         results.readVersions(eventIds);
         results.readRegionalVersions();
         payments.checkRuns();
-        results.recordRows(serverRows);
+        List<RegionalManifest> manifests = results.listRequestedManifests();
+        if (!deployment.deferResultRows(manifests)) {
+            ResultRowRecorder.recordRows(manifests, center, Shard.WHOLE_FLEET, serverRows);
+        }
         if (premises.findSettings() != null) {
             results.recordPremisesResults();
         }
