@@ -5,7 +5,7 @@ Usage: python3 rolling_upgrade.py LAUNCHER PREVIOUS_DISTRIBUTION OUTPUT_DIRECTOR
 cli/src/test/fixtures/build-previous-release.sh prints PREVIOUS_DISTRIBUTION. The center and a region have six voters each, and the region
 has an OCPP connector. With --fault cut-off, a second region is the one that is cut off. A stepped event runs throughout, and a further event
 or its cancel is sent every few seconds. Exits with 1 if a request is not acknowledged, reach time exceeds its limit, replicas differ, or the
-history has a violation. It needs 8 idle cores, and both releases' AOT caches.
+history has a violation. It takes 28 minutes, and needs 8 idle cores and both releases' AOT caches.
 """
 
 import argparse
@@ -41,23 +41,24 @@ def list_fault_steps(fault):
 def list_upgrade_steps(options):
     fault = options.fault
 
-    def change_nodes(release, servers="all"):
-        return {"action": "change_release", "servers": servers, "release": release}
+    def change_nodes(release, zone):
+        handover = {"pause_s": options.pause_s} if release == "current" else {"should_drain": not options.skip_drain}
+        return {"action": "change_release", "servers": {"zone": zone}, "release": release, **handover}
 
     def change_connectors(release):
-        return change_nodes(release, {"connector": "all"})
+        return {"action": "change_release", "servers": {"connector": "all"}, "release": release}
 
     comparison = {"action": "compare_replicas", "servers": "all"}
     refusal = {"action": "finalize_upgrade", "is_refusal_expected": True}
     steps = []
     if not options.skip_return:
-        steps += [change_nodes("current", {"zone": "a"}), comparison, refusal]
-        steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [refusal, change_connectors("current")]
-        steps += [change_connectors("previous"), {**change_nodes("previous", {"zone": "a"}), "should_drain": options.drain}]
-        steps += [comparison] + [change_nodes("previous", {"zone": zone}) for zone in "bc"]
-    steps += [change_nodes("current", {"zone": "a"}), *list_fault_steps(fault)]
+        steps += [change_nodes("current", "a"), comparison, refusal]
+        steps += [change_nodes("current", zone) for zone in "bc"] + [refusal, change_connectors("current")]
+        steps += [change_connectors("previous"), change_nodes("previous", "a")]
+        steps += [comparison] + [change_nodes("previous", zone) for zone in "bc"]
+    steps += [change_nodes("current", "a"), *list_fault_steps(fault)]
     steps += [comparison] if fault else []
-    steps += [change_nodes("current", {"zone": zone}) for zone in "bc"] + [change_connectors("current")]
+    steps += [change_nodes("current", zone) for zone in "bc"] + [change_connectors("current")]
     if fault == "cut-off":
         steps += [refusal] + [{**step, "action": "heal_link"} for step in list_fault_steps(fault)]
     steps += [{"action": "finalize_upgrade", "delay_ms": 5000}, {**comparison, "delay_ms": 3000}]
@@ -143,10 +144,13 @@ def main():
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--fault", choices=("zone", "cut-off"))
     parser.add_argument("--skip-return", action="store_true", help="Upgrade once, without going back")
-    parser.add_argument("--drain", action="store_true", help="Drain the first nodes that go back, which takes up to 150 s")
+    parser.add_argument("--skip-drain", action="store_true", help="Go back without draining the nodes")
+    parser.add_argument(
+        "--pause-s", type=int, default=75, help="The wait before a node that cannot drain, as in 'cluster restart'"
+    )
     parser.add_argument("--device-count", type=int, default=10_000)
     parser.add_argument(
-        "--duration-s", type=int, default=600, help="The time for which requests are sent; the upgrade must end within it"
+        "--duration-s", type=int, default=1620, help="The time for which requests are sent; the upgrade must end within it"
     )
     options = parser.parse_args()
 

@@ -2,6 +2,7 @@ package io.gridshed.cli.deployment;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.cli.cluster.NodeDrainer;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
@@ -90,6 +91,8 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
         Optional<NodeConfig> node = cluster.getConfig().findNode(processId);
         try {
             if (node.isPresent()) {
+                Uninterruptibles.sleepUninterruptibly(
+                        Duration.ofMillis(node.get().isCenter() ? 0 : Math.round(1000 * change.pauseSeconds())));
                 awaitReadiness(Lists.transform(
                         cluster.getConfig().getSiteNodes(node.get().site()), NodeConfig::id));
                 if (change.shouldDrain()) {

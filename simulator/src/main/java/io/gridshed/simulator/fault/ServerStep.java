@@ -155,11 +155,17 @@ public sealed interface ServerStep {
      * Restarts the processes on {@code release}, one of each site at a time, each once its whole site is ready.
      *
      * @param shouldDrain whether a node that can also hands over its devices, and not only its leadership
+     * @param pauseSeconds the wait before a cell's node stops, in which devices reconnect to the one before it
      */
-    record ChangeRelease(ServerSelector servers, Release release, boolean shouldDrain) implements OnServers {
+    record ChangeRelease(
+            ServerSelector servers,
+            Release release,
+            boolean shouldDrain,
+            @JsonProperty("pause_s") double pauseSeconds) implements OnServers {
         public ChangeRelease {
             checkPresent("servers", servers);
             checkPresent("release", release);
+            checkArgument(pauseSeconds >= 0, "pause_s=%s must not be negative", pauseSeconds);
         }
     }
 
