@@ -166,10 +166,11 @@ class ProtectiveImportTest {
 
     @Test
     void ignoresNoUnknownColumnOfADeviceThatCouldBeCurtailed() throws IOException {
-        String file = DEVICE_HEADER.replace("\n", ",ZIP Code,Heart Pump,Notes,Spare\n")
-                + "d2,north,thermostat,3,h2,60601,Y,,\nd3,north,thermostat,3,h3,60601,,iron lung,\n";
+        String file = DEVICE_HEADER.replace("\n", ",ZIP Code,Herzpumpe,Handling,Spare\n")
+                + "d2,north,thermostat,3,h2,60601,Y,,\nd3,north,thermostat,3,h3,60601,,LS,\n";
         assertThatThrownBy(() -> importDevices(services, file))
-                .hasMessageContainingAll("line 1:", "{columns: {\"Heart Pump\": ignore, \"Notes\": ignore}}");
+                .hasMessageContainingAll(
+                        "'Herzpumpe' is 'Y' on line 2", "{columns: {\"Herzpumpe\": ignore, \"Handling\": ignore}}");
         assertThat(cluster.north.state.findOwnedDevices().getCardinality()).isOne();
 
         importExemptions(services, "home_id\nh2\nh3\n");

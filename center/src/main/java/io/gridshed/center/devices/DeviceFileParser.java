@@ -273,7 +273,7 @@ public final class DeviceFileParser {
                 | (homeIdRule.isExact(device.getHomeId()) ? DeviceTable.EXACT_HOME_ID : 0));
         DeviceRecord record = device.build();
         eligibility.checkProtection(() -> isExempt.test(record));
-        eligibility.addUnknownColumns(rows.unknownColumns, () -> isExempt.test(record));
+        eligibility.countMarkers(rows.markerCountsByName, reader.getLineNumber(), () -> isExempt.test(record));
         return record;
     }
 

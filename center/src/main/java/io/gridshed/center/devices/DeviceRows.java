@@ -10,7 +10,7 @@ import io.gridshed.registry.device.PackedRecords;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,8 +53,8 @@ final class DeviceRows {
     /** The regions that have yet to release a device of these rows, and may command it until then. */
     final Set<String> releasingRegions = new TreeSet<>();
 
-    /** See {@link EligibilityColumns#addUnknownColumns}. */
-    final Set<String> unknownColumns = new LinkedHashSet<>();
+    /** See {@link EligibilityColumns#countMarkers}. */
+    final Map<String, MarkerCounts> markerCountsByName = new LinkedHashMap<>();
 
     final IntArrayList directoryIndexes = new IntArrayList();
     final IntArrayList directoryIndexLineNumbers = new IntArrayList();

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -42,6 +41,10 @@ final class EligibilityColumns {
     private static final Predicate<String> HAS_UNRELATED_WORD =
             KnownColumns.matchWords(KnownColumns.TABLE.unrelatedWords());
 
+    private static final Predicate<String> HAS_CARE_WORD = KnownColumns.matchWords(KnownColumns.TABLE.careWords());
+    private static final Predicate<String> HAS_FEATURE_WORD =
+            KnownColumns.matchWords(KnownColumns.TABLE.featureWords());
+
     private final List<Column> exemptFlags;
     private final List<Column> flagColumns;
     private final Map<Column, String> inactiveCodeByColumn = new LinkedHashMap<>();
@@ -65,12 +68,16 @@ final class EligibilityColumns {
                         "may say that a device must not be curtailed. Its MEANING is then exempt, inactive or active, whichever the value yes stands for",
                         "MEANING");
             }
-            boolean numbersRows = column.getIndex() == 0 && !column.hasName();
-            if (!numbersRows && !KnownColumns.TABLE.isDescriptiveName(column.getName())) {
-                unknownColumns.add(column);
-            }
             Predicate<String> isQuestionable =
                     HAS_PROTECTIVE_TERM.or(isUnrelated ? HAS_MEDICAL_ITEM : HAS_AMBIGUOUS_WORD);
+            if (!isUnrelated && !KnownColumns.TABLE.isDescriptiveName(column.getName())) {
+                isQuestionable = HAS_CARE_WORD.test(column.getName())
+                        ? text -> !KnownColumns.TABLE.hasResult("exempt", text, "no")
+                        : isQuestionable.or(HAS_CARE_WORD);
+                if (!HAS_FEATURE_WORD.test(column.getName())) {
+                    unknownColumns.add(column);
+                }
+            }
             isQuestionableByColumn.put(
                     column,
                     !isUnrelated && HAS_STATUS_TERM.test(column.getName())
@@ -105,21 +112,12 @@ final class EligibilityColumns {
         return true;
     }
 
-    /** Adds the names of the unknown columns that have a value in this row, unless an exemption covers it. */
-    void addUnknownColumns(Set<String> names, BooleanSupplier isExempt) {
+    /** Counts this row's values of the unknown columns, by the columns' names. */
+    void countMarkers(Map<String, MarkerCounts> countsByName, long lineNumber, BooleanSupplier isExempt) {
         for (Column column : unknownColumns) {
-            if (!column.getRawText().isEmpty() && !names.contains(column.getName()) && !isExempt.getAsBoolean()) {
-                names.add(column.getName());
-            }
-        }
-    }
-
-    /** Call it after the last row, so that a known word in such a column is reported before the mapping can hide it. */
-    static void checkUnknownColumns(CsvReader reader, Set<String> names) {
-        if (!names.isEmpty()) {
-            throw reader.createError(
-                    "the import would ignore the values of unknown columns, which may say that a device must not be curtailed. Map such a column to exempt, inactive or active, or exempt those homes first. If no value says so, pass --mapping with "
-                            + ColumnMapping.formatColumns(names, ColumnMapping.IGNORE));
+            countsByName
+                    .computeIfAbsent(column.getName(), _ -> new MarkerCounts())
+                    .addValue(column.getRawText(), lineNumber, isExempt);
         }
     }
 

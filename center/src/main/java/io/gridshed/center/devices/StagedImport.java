@@ -25,7 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,14 +106,15 @@ final class StagedImport implements Closeable {
         retainedFields = new DeviceFileParser(reader, registry).checkHeader();
         ignoredColumns = reader.getIgnoredColumns();
         var identifiers = new DeviceIdentifierCheck(reader, directory);
-        Set<String> unknownColumns = new LinkedHashSet<>();
+        Map<String, MarkerCounts> markerCountsByName = new LinkedHashMap<>();
         ParallelCsvParser.parseBlocks(reader, block -> new DeviceFileParser(block, registry).parseRows(), rows -> {
             identifiers.checkRows(rows);
             if (rows.defect != null) {
                 throw rows.defect;
             }
             addRows(rows, directory);
-            unknownColumns.addAll(rows.unknownColumns);
+            rows.markerCountsByName.forEach(
+                    (name, counts) -> markerCountsByName.merge(name, counts, MarkerCounts::addCounts));
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
@@ -133,7 +134,7 @@ final class StagedImport implements Closeable {
             throw reader.createError("no device follows the header");
         }
         concurrentChecks = identifiers.checkRegistry(restrictions.get());
-        EligibilityColumns.checkUnknownColumns(reader, unknownColumns);
+        MarkerCounts.checkColumns(reader, markerCountsByName);
         cellBatches.flushBatches();
         unplacedBatches.flushBatches();
         placementsByRegion.values().forEach(CellPlacement::assignCells);

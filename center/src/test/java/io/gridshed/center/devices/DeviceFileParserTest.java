@@ -148,10 +148,20 @@ class DeviceFileParserTest {
     @ParameterizedTest
     @CsvSource({
         "Address, 12 Medical Center Dr",
+        "Paperless Enrolled, N",
+        "Relay Status, Closed",
+        "Active Power (kW), 0",
+        "Tax Exempt, Y",
+        "Do Not Call, Y",
+        "Newsletter, Opted Out",
         "Medical Baseline, NULL",
         "Medical Baseline, \\N",
         "Medical Baseline, Not Enrolled",
-        "LSE, N"
+        "LSE, N",
+        "Net Metering, Y",
+        "Programmable, Y",
+        "Nominal Charge Rate, 7.2",
+        "Critical Firmware Update, Y"
     })
     void acceptsAnExtraColumnWhoseNameResemblesAFlag(String column, String value) throws IOException {
         assertThat(parseFile("device_id,region,device_type,rated_kw," + column + "\nd1,north,thermostat,3," + value))
@@ -252,30 +262,11 @@ class DeviceFileParserTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "Paperless Enrolled, N",
-        "Relay Status, Closed",
-        "Active Power (kW), 0",
-        "Tax Exempt, Y",
-        "Do Not Call, Y",
-        "Newsletter, Opted Out",
-        "Net Metering, Y",
-        "Programmable, Y",
-        "Nominal Charge Rate, 7.2",
-        "Critical Firmware Update, Y"
-    })
-    void asksOnlyForTheDeclarationOfAnUnknownColumnWhoseNameResemblesAFlag(String column, String value) {
-        assertThatThrownBy(() -> parseFile(
-                        "device_id,region,device_type,rated_kw," + column + "\nd1,north,thermostat,3," + value))
-                .hasMessageContaining("the values of unknown columns");
-    }
-
     @Test
     void acceptsExtraColumnsThatHoldNoProtection() throws IOException {
         assertThat(parseFile(
-                        "device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status,Model,Serial No\n"
-                                + "d1,north,thermostat,3,h1,77,,No,Active,T6,A12"))
+                        "device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status,Critical Peak,Assembly\n"
+                                + "d1,north,thermostat,3,h1,77,attic,No,Active,Y,Y"))
                 .hasSize(1);
     }
 
@@ -336,7 +327,7 @@ class DeviceFileParserTest {
         return parseFile(HEADER + rows);
     }
 
-    private static List<DeviceRecord> parseFile(String content) throws IOException {
+    static List<DeviceRecord> parseFile(String content) throws IOException {
         return parseFile(content, Long.MAX_VALUE);
     }
 

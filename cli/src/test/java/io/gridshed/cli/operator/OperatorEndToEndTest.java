@@ -258,11 +258,11 @@ class OperatorEndToEndTest {
         assertThat(cluster.runForJson("device show u1").get("rated_kw").asDouble())
                 .isEqualTo(1.5);
         assertThat(importFile(update).exitStatus()).isZero();
-        assertThat(importFile(HEADER.replace("home_id", "City") + "u2,south,battery,5,h\n")
+        assertThat(importFile(HEADER.replace("home_id", "Notes") + "u2,south,battery,5,h\n")
                         .parseJson()
                         .get("ignored_columns")
                         .toString())
-                .isEqualTo("[\"City\"]");
+                .isEqualTo("[\"Notes\"]");
 
         JsonNode device = cluster.runForJson("device show u1 --site north");
         assertThat(device.get("rated_kw").asDouble()).isEqualTo(2.5);

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * The table in {@code known-columns.yaml}. Only a whole name or value decides a meaning. The lists of words only cause a question.
  *
  * @param descriptiveNames of the columns that say where or what a device is, and not whether it may be curtailed
+ * @param featureWords in a name, say that its flags or codes are about equipment or billing
+ * @param careWords may mark a protection in the name or values of a column that is neither descriptive nor unrelated
  * @param protectiveTerms may mark a protection wherever they occur
  * @param ambiguousWords may mark one in a name or value, unless the column's name has one of {@code unrelatedWords}
  * @param protectiveNameTerms may mark one wherever they occur in a name
@@ -28,6 +30,8 @@ import java.util.stream.Stream;
 public record KnownColumns(
         Map<String, Meaning> meanings,
         List<String> descriptiveNames,
+        List<String> featureWords,
+        List<String> careWords,
         List<String> protectiveTerms,
         List<String> protectiveNameTerms,
         List<String> ambiguousWords,

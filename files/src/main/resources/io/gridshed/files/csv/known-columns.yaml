@@ -97,7 +97,14 @@ descriptive_names: [id, index, row, unnamed 0, name, first name, last name, full
   street, street address, city, town, county, state, country, zip, postal, postcode, latitude, longitude, lat, lon, lng, time zone,
   phone, mobile, email, email address, manufacturer, make, brand, vendor, model, serial, mac, mac address, ip address, firmware,
   firmware version, installer, install date, installation date, installed at, installed on, created at, updated at, last seen,
-  transformer, phase, voltage]
+  transformer, phase, voltage, account name, site name, premise name, business name, company]
+feature_words: [solar, pv, net metering, nem, battery, ev, pool, gas, fuel, heat pump, stage, stages, wire, programmable, smart,
+  online, connected, paired, cellular, ami, isp, carrier, plug, unit, apt, suite, floor, owner, renter, rental, tenant, paper, bill,
+  billing, prepay, tou, rate, tariff, warranty, assembly, test, version, revision, language]
+care_words: [iron lung, heart pump, heart condition, heart failure, cardiac, pacemaker, lvad, insulin, diabetic, feeding pump,
+  feeding tube, infusion, apnea, apnoea, asthma, copd, cancer, chemo, hospice, patient, illness, wheelchair, bedridden, disability,
+  elderly, newborn, infant, pregnant, do not shed, no shed, never shed, do not interrupt, do not control, do not cycle,
+  do not turn off, never turn off, must stay on]
 protective_terms: [life support, life sustain, life saving, medical baseline, medical need, medical equipment, medical exempt,
   medical priority, oxygen, dialysis, ventilator, cpap, bipap, respirator, nebulizer, electricity dependent,
   electrically dependent, curtail]
