@@ -117,6 +117,8 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Gateway roofline](gateway-roofline.md)
 - [Gateway threads, and the first profiles](gateway-profiling.md)
 - [The datagram path](datagram-path.md)
+- [One record per session, and batches](flat-shard.md)
+- [Sending at the link's rate](congestion-control.md)
 - [Server CPU per device](server-cost.md)
 - [Which node pushes, and when](gateway-push.md)
 - [Gateway: when to refuse a device, and from which address to answer](gateway-refusals-and-addresses.md)

@@ -37,6 +37,7 @@ record SystemAdapters(StartupListener listener) implements CellAdapters {
             throws IOException {
         Gateway gateway = Gateway.startGateway(context, control, digests, readingSink, registers, listener);
         closer.register(gateway::close);
+        closer.register(context.runtime().getCommandBursts().watchBacklog(gateway::hasBacklog));
         return gateway.getConnectorHub();
     }
 

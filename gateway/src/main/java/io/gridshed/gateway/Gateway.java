@@ -1,5 +1,6 @@
 package io.gridshed.gateway;
 
+import io.gridshed.gateway.shard.GatewayShard;
 import com.google.common.collect.Maps;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
@@ -34,10 +35,11 @@ public final class Gateway implements AutoCloseable {
     private final MqttTransport mqttTransport;
     private final UdpTransport udpTransport;
     private final ConnectorHub connectorHub;
+    private final List<GatewayShard> shards;
 
-    private Gateway(MqttTransport mqttTransport, UdpTransport udpTransport, ConnectorHub connectorHub) {
+    private Gateway(MqttTransport mqttTransport, UdpTransport udpTransport, ConnectorHub connectorHub, List<GatewayShard> shards) {
         this.connectorHub = connectorHub;
-
+        this.shards = shards;
         this.mqttTransport = mqttTransport;
         this.udpTransport = udpTransport;
     }
@@ -76,6 +78,7 @@ public final class Gateway implements AutoCloseable {
                 secrets.getNodeKeyFile(node.id()));
         UdpTransport udpTransport = UdpTransport.startTransport(core, deviceSecrets, listener);
         core.getCounters().registerMetrics(context.metrics());
+        core.getCongestion().registerMetrics(context.metrics());
         mqttTransport.registerMetrics(context.metrics());
         Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
                 .register(context.metrics());
@@ -83,11 +86,17 @@ public final class Gateway implements AutoCloseable {
                 mqttTransport,
                 udpTransport,
                 new ConnectorHub(
-                        core, deviceSecrets, registers, () -> context.config().nodes()));
+                        core, deviceSecrets, registers, () -> context.config().nodes()),
+                core.getShards().workers());
     }
 
     public ConnectorHub getConnectorHub() {
         return connectorHub;
+    }
+
+    /** Returns whether commands or requests wait in such numbers that background work should give way. */
+    public boolean hasBacklog() {
+        return shards.stream().anyMatch(GatewayShard::hasBacklog);
     }
 
     @Override

@@ -60,6 +60,9 @@ class AllocationTest {
     /** The batch that the readings log takes over holds 16 bytes of each, in an array that grows by doubling. */
     private static final int MAX_BYTES_PER_NEW_READING = 80;
 
+    /** Each shard iterates over the changed devices. An object per device would take at least 2,048 bytes. */
+    private static final long MAX_BYTES_PER_CHANGE = 256;
+
     private enum Phase {
         ANSWERED_SYNCS,
         STANDBY_SYNCS,
@@ -167,6 +170,8 @@ class AllocationTest {
                 .isEqualTo(2L * CYCLE_COUNT * DEVICE_COUNT);
         assertThat(minBytesByPhase.remove(Phase.NEW_READINGS))
                 .isBetween(1L, (long) MAX_BYTES_PER_NEW_READING * DEVICE_COUNT);
+        assertThat(minBytesByPhase.remove(Phase.CURTAILMENTS)).isLessThanOrEqualTo(MAX_BYTES_PER_CHANGE);
+        assertThat(minBytesByPhase.remove(Phase.RELEASES)).isLessThanOrEqualTo(MAX_BYTES_PER_CHANGE);
         assertThat(minBytesByPhase.values()).as("%s", minBytesByPhase).containsOnly(0L);
     }
 
@@ -198,6 +203,7 @@ class AllocationTest {
         while (nodeReceivedCount < deviceSocket.getSentCount()) {
             nodeReceivedCount += nodeSocket.receiveDatagrams(input);
         }
+        input.flushDatagrams();
         for (Worker shard : shards) {
             while (shard.runOnce()) {
                 nodeSocket.flushDatagrams();

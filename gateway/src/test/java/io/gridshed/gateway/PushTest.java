@@ -118,6 +118,42 @@ class PushTest {
     }
 
     @Test
+    void standbyDoesNotRepeatWhatABusyPrimaryHasYetToSend() {
+        var cell = SimulatedCell.connectDevices(1500, Map.of("max_pushes_per_s", 120));
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(7000);
+
+        assertThat(cell.countCurtailingDevices()).isEqualTo(1500);
+        assertThat(cell.sumCounter(GatewayCounter.PUSHES_STANDBY)).isLessThan(15);
+    }
+
+    @Test
+    void standbyTakesOverFromAPrimaryThatSendsDigestsButReachesNoDevice() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
+        cell.nodes.getFirst().dropsDatagrams = true;
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(2000);
+
+        assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
+    void standbyTakesOverWhileSmallChangesKeepArriving() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
+        cell.nodes.getFirst().dropsDatagrams = true;
+
+        cell.log.curtailAllDevices("E1");
+        for (int count = 1; count <= 6; count++) {
+            cell.runFor(400);
+            cell.log.amendEnd(cell.clock.getEpochMillis() + 600_000);
+        }
+
+        assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
     void stopsRetransmittingToUnreachableDevice() {
         var cell = SimulatedCell.connectDevices(1, Map.of());
         cell.lossProbability = 1;
@@ -242,11 +278,11 @@ class PushTest {
         long syncCount = cell.sumCounter(GatewayCounter.SYNCS);
         cell.transmissions.clear();
 
-        cell.runFor(1200);
+        cell.runFor(600);
         assertThat(cell.sumCounter(GatewayCounter.SYNCS) - syncCount)
                 .isBetween(findPushes(cell).size() / 50L, findPushes(cell).size() / 20L);
 
-        cell.runFor(1600);
+        cell.runFor(2200);
         assertThat(cell.sumCounter(GatewayCounter.SYNCS)).isGreaterThan(syncCount + 400);
         assertThat(cell.sumCounter(GatewayCounter.MESSAGES_OVERFLOWED)).isZero();
     }

@@ -1,5 +1,6 @@
 package io.gridshed.gateway;
 
+import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.DeviceLink;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.socket.PeerAddress;
@@ -95,7 +96,7 @@ final class ScriptedDevice {
     Runnable createMqttConfirmation(DeviceStatus status) {
         return () -> {
             GatewayShard shard = getShard();
-            shard.getConfirmationQueue().submitTask(() -> shard.handleConfirmation(deviceIndex, keyGeneration, status));
+            shard.getQueue(MessageClass.CONFIRMATION).submitTask(() -> shard.handleConfirmation(deviceIndex, keyGeneration, status));
         };
     }
 

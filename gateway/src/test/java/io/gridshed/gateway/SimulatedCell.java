@@ -203,6 +203,8 @@ final class SimulatedCell {
 
         /** A paused node does nothing, and its queues fill. */
         boolean isPaused;
+        /** Whether all that it sends to devices is lost. */
+        boolean dropsDatagrams;
 
         private final int nodeIndex;
         private final List<? extends Worker> shards;
@@ -233,11 +235,14 @@ final class SimulatedCell {
 
         /** Lets each shard start one batch of exchanges, also while the node is paused. */
         void runOnePass() {
+            deviceInput.flushDatagrams();
             shards.forEach(Worker::runOnce);
         }
 
         private void runWorkers() {
             if (!isPaused) {
+                deviceInput.flushDatagrams();
+                backlogInput.flushDatagrams();
                 exchangeDigests();
                 shards.forEach(Node::runUntilIdle);
                 core.getBacklogWorkers().workers().forEach(Node::runUntilIdle);
@@ -266,7 +271,8 @@ final class SimulatedCell {
         private void sendDatagram(byte[] array, int length, PeerAddress destination, long writeDeadlineNanos) {
             datagramListener.accept(Arrays.copyOf(array, length));
             long connectionId = runtime.readConnectionId(array, 0, length);
-            if (connectionId < 0
+            if (dropsDatagrams
+                    || connectionId < 0
                     || connectionId >= devices.size()
                     || !destination.toSocketAddress().equals(getDeviceAddress((int) connectionId))) {
                 return;

@@ -41,6 +41,7 @@ public final class DeviceObservations {
     private static final int MEASUREMENT_FIELD = 2;
     private static final int MEASURED_INDEX_FIELD = 3;
     private static final int FIELD_COUNT = 4;
+    private static final int PREFETCH_BATCH_SIZE = 64;
 
     private final AtomicRecords records = new AtomicRecords(FIELD_COUNT);
 
@@ -80,6 +81,22 @@ public final class DeviceObservations {
                 .filter(deviceIndex ->
                         getLastHeardMillis(deviceIndex) != NONE || getConfirmedIndex(deviceIndex) != NONE)
                 .toArray());
+    }
+
+    /** Loads the records of {@code deviceIndexes[startIndex..endIndex)} into the processor's cache, with overlapping misses. */
+    public void prefetchDevices(int[] deviceIndexes, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            // The compiler keeps loads that acquire, although their results are unused.
+            int slot = slots.findSlot(deviceIndexes[index]);
+            var _ = records.getField(slot, 0) + records.getField(slot, FIELD_COUNT - 1);
+        }
+    }
+
+    /** Prefetches the batch of {@code deviceIndexes} that starts at {@code index}, if one does. Call it for each index in turn. */
+    public void prefetchBatchAt(int[] deviceIndexes, int index) {
+        if (index % PREFETCH_BATCH_SIZE == 0) {
+            prefetchDevices(deviceIndexes, index, Math.min(deviceIndexes.length, index + PREFETCH_BATCH_SIZE));
+        }
     }
 
     /** Returns the other node that last reported a message of the device, or {@link #NO_NODE}. */

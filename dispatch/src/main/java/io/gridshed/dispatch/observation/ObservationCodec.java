@@ -17,7 +17,9 @@ public final class ObservationCodec {
         long previousHeardMillis = 0;
         long previousMeasuredIndex = 0;
         long previousMeasurement = 0;
-        for (int deviceIndex : deviceIndexes) {
+        for (int row = 0; row < deviceIndexes.length; row++) {
+            observations.prefetchBatchAt(deviceIndexes, row);
+            int deviceIndex = deviceIndexes[row];
             long confirmedIndex = observations.getConfirmedIndex(deviceIndex);
             long heardMillis = observations.getLastHeardMillis(deviceIndex);
             long measuredIndex = observations.getMeasuredIndex(deviceIndex);
@@ -56,14 +58,18 @@ public final class ObservationCodec {
                         && (rows.getPowerTimeSecondsCount() == rowCount || rows.getPowerTimeSecondsCount() == 0),
                 "A column of the observations does not have rowCount=%s values",
                 rowCount);
-        int deviceIndex = 0;
+        var deviceIndexes = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            deviceIndexes[row] = (row == 0 ? 0 : deviceIndexes[row - 1]) + rows.getDeviceIndex(row);
+        }
         long confirmedIndex = 0;
         long heardMillis = 0;
         long measurement = 0;
         long measuredIndex = 0;
         long powerTimeSeconds = 0;
         for (int row = 0; row < rowCount; row++) {
-            deviceIndex += rows.getDeviceIndex(row);
+            observations.prefetchBatchAt(deviceIndexes, row);
+            int deviceIndex = deviceIndexes[row];
             confirmedIndex += rows.getConfirmedIndex(row);
             heardMillis += rows.getHeardMillis(row);
             measurement += rows.getMeasurement(row);

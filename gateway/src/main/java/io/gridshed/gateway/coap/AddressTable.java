@@ -1,7 +1,7 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.gateway.shard.ShardLayout;
-import io.gridshed.gateway.shard.SlotRecords;
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
 import java.util.Arrays;
 
@@ -12,18 +12,18 @@ final class AddressTable {
     private static final long IPV6_FLAG = 1L << 56;
 
     /** Per slot, from the lowest bit: the IPv4 host, the port, the local index and {@link #IPV6_FLAG}. */
-    private final int entryField;
+    private final SlotRecords.Field entryField;
 
     private final SlotRecords records;
     private long[] ipv6Hosts = new long[0];
 
-    AddressTable(SlotRecords records) {
+    AddressTable(SlotRecords records, SlotRecords.Field entryField) {
         this.records = records;
-        entryField = records.addLongField();
+        this.entryField = entryField;
     }
 
     void setAddress(int slot, PeerAddress address) {
-        records.setLong(
+        records.setField(
                 slot,
                 entryField,
                 (long) address.getLocalIndex() << LOCAL_INDEX_SHIFT

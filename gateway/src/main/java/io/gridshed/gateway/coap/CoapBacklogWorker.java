@@ -16,7 +16,7 @@ import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.registry.device.DeviceRegistry;
 
 /** Verifies and answers the datagrams of one backlog worker. Only that worker's thread calls it. */
-final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
+final class CoapBacklogWorker implements DatagramBatches.DatagramHandler {
     private static final int UNKNOWN_KEY_GENERATION = -1;
 
     private final GatewayClock clock;
@@ -44,8 +44,8 @@ final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
     }
 
     @Override
-    public void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender) {
-        header.parseDatagram(array, 0, length);
+    public void handleDatagram(int deviceIndex, byte[] array, int offset, int length, PeerAddress sender) {
+        header.parseDatagram(array, offset, length);
         // Read before the verification, so that a concurrent rotation cannot attribute the new generation to the old
         // key.
         boolean isKnown = deviceIndex >= 0 && deviceIndex < registry.getDeviceCount();

@@ -1,5 +1,7 @@
 package io.gridshed.gateway.coap;
 
+import io.gridshed.gateway.coap.DatagramBatches.Destination;
+import io.gridshed.gateway.shard.MessageClass;
 import com.google.common.base.Suppliers;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * any datagram, and its thread queues it, unverified, for the worker that owns the device named in its header.
  */
 public final class CoapBinding {
+    private static final int MESSAGE_CLASS_COUNT = MessageClass.values().length;
+
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final ControlReplica control;
@@ -114,16 +118,33 @@ public final class CoapBinding {
 
     /** Returns a new input for one socket of the device port. */
     public DatagramInput createDeviceInput() {
-        var header = new DatagramHeader();
-        var pool = new DatagramPool();
-        return (array, length, sender) -> routeDeviceDatagram(header, pool, array, length, sender);
+        List<Destination> destinations = new ArrayList<>();
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            for (MessageClass messageClass : MessageClass.values()) {
+                destinations.add(new Destination(
+                        shardGroup.workers().get(shardIndex).getQueue(messageClass), shards.get(shardIndex)));
+            }
+        }
+        return new Router(destinations) {
+            @Override
+            public void receiveDatagram(byte[] array, int length, PeerAddress sender) {
+                routeDeviceDatagram(header, batches, array, length, sender);
+            }
+        };
     }
 
     /** Returns a new input for one socket of the backlog port. */
     public DatagramInput createBacklogInput() {
-        var header = new DatagramHeader();
-        var pool = new DatagramPool();
-        return (array, length, sender) -> routeBacklogDatagram(header, pool, array, length, sender);
+        List<Destination> destinations = IntStream.range(0, backlogWorkers.size())
+                .mapToObj(index ->
+                        new Destination(backlogGroup.workers().get(index).getRequestQueue(), backlogWorkers.get(index)))
+                .toList();
+        return new Router(destinations) {
+            @Override
+            public void receiveDatagram(byte[] array, int length, PeerAddress sender) {
+                routeBacklogDatagram(header, batches, array, length, sender);
+            }
+        };
     }
 
     /** Returns the approximate number of OSCORE sessions. */
@@ -132,7 +153,7 @@ public final class CoapBinding {
     }
 
     private void routeDeviceDatagram(
-            DatagramHeader header, DatagramPool pool, byte[] array, int length, PeerAddress sender) {
+            DatagramHeader header, DatagramBatches batches, byte[] array, int length, PeerAddress sender) {
         if (startupRequests != null && startupRequests.tryRecord(array, length, sender)) {
             return;
         }
@@ -146,28 +167,22 @@ public final class CoapBinding {
             }
         }
         int shardIndex = selectShardIndex(deviceIndex);
-        CoapShard coapShard = shards.get(shardIndex);
-        GatewayShard shard = shardGroup.workers().get(shardIndex);
-        (kind == Kind.RESPONSE
-                        ? shard.getConfirmationQueue()
-                        : shard.selectRequestQueue(deviceIndex, header.isUrgentHandshake()))
-                .submitTask(pool.createTask(coapShard, deviceIndex, array, length, sender));
+        MessageClass messageClass = kind == Kind.RESPONSE
+                ? MessageClass.CONFIRMATION
+                : shardGroup.workers().get(shardIndex).classifyRequest(deviceIndex, header.isUrgentHandshake());
+        batches.addDatagram(
+                shardIndex * MESSAGE_CLASS_COUNT + messageClass.ordinal(), deviceIndex, array, length, sender);
     }
 
     private void routeBacklogDatagram(
-            DatagramHeader header, DatagramPool pool, byte[] array, int length, PeerAddress sender) {
+            DatagramHeader header, DatagramBatches batches, byte[] array, int length, PeerAddress sender) {
         if (header.parseDatagram(array, 0, length) != Kind.REQUEST && !header.needsReset()) {
             counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             return;
         }
         int deviceIndex = header.needsReset() ? DeviceIdTable.NOT_FOUND : header.getDeviceIndex();
         int workerIndex = header.needsReset() ? 0 : backlogGroup.layout().getShardIndex(deviceIndex);
-        CoapBacklogWorker worker = backlogWorkers.get(workerIndex);
-        backlogGroup
-                .workers()
-                .get(workerIndex)
-                .getRequestQueue()
-                .submitTask(pool.createTask(worker, deviceIndex, array, length, sender));
+        batches.addDatagram(workerIndex, deviceIndex, array, length, sender);
     }
 
     /** Returns the registered device that {@code header} names, or {@link DeviceIdTable#NOT_FOUND}. */
@@ -189,5 +204,20 @@ public final class CoapBinding {
         return deviceIndex -> deviceIndex < registry.getDeviceCount()
                 ? keys.findKey(deviceIndex, registry.getKeyGeneration(deviceIndex))
                 : null;
+    }
+
+    /** The state of one socket's thread. */
+    private abstract static class Router implements DatagramInput {
+        final DatagramHeader header = new DatagramHeader();
+        final DatagramBatches batches;
+
+        Router(List<Destination> destinations) {
+            batches = new DatagramBatches(destinations);
+        }
+
+        @Override
+        public final void flushDatagrams() {
+            batches.submitBatches();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.gateway.coap;
 
+import io.gridshed.gateway.shard.SessionRecord;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.cellstate.CellState;
@@ -35,7 +36,7 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** The OSCORE sessions and addresses of one shard's devices. Only that shard's thread calls it. */
-final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
+final class CoapShard implements DeviceLink, DatagramBatches.DatagramHandler {
     /** Below 1, so that chance does not make the replies to a series of replays longer than the series. */
     private static final double MAX_MEAN_REPLY_RATIO = 0.9;
 
@@ -48,16 +49,13 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final RandomGenerator random;
     private final DeviceSlots slots;
     private final SessionReplacements replacements;
-    private final SessionTable sessions = new SessionTable();
+    private final SessionTable sessions;
     private final PushAddresses addresses;
     private final PeerAddress pushDestination = new PeerAddress();
     private final NodeEndpoint endpoint;
     private final ReleaseTokenIssuer tokens;
     private final DatagramHeader header = new DatagramHeader();
     private final ByteWriter writer = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
-
-    /** By slot: the key generation at its last use. Most devices keep generation 0 and have no entry. */
-    private final Int2IntOpenHashMap keyGenerations = new Int2IntOpenHashMap();
 
     private final ObjectPool<Exchange> exchanges = new ObjectPool<>(Exchange::new);
 
@@ -81,7 +79,9 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         registry = state.getRegistry();
         this.output = output;
         this.random = random;
+        shard.getSendQueueLimit().setSource(output::getQueuedCount);
         slots = shard.getSlots();
+        sessions = new SessionTable(slots.getRecords());
         addresses = new PushAddresses(slots.getRecords());
         replacements = new SessionReplacements(registry, counters);
         endpoint = new NodeEndpoint(secret, sessions, keys, this::assignSlot);
@@ -89,12 +89,12 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     }
 
     @Override
-    public void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender) {
-        handleDatagram(deviceIndex, array, length, sender, /* isAfterBarrier= */ false);
+    public void handleDatagram(int deviceIndex, byte[] array, int offset, int length, PeerAddress sender) {
+        handleDatagram(deviceIndex, array, offset, length, sender, /* isAfterBarrier= */ false);
     }
 
-    private void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender, boolean isAfterBarrier) {
-        DatagramHeader.Kind kind = header.parseDatagram(array, 0, length);
+    private void handleDatagram(int deviceIndex, byte[] array, int offset, int length, PeerAddress sender, boolean isAfterBarrier) {
+        DatagramHeader.Kind kind = header.parseDatagram(array, offset, length);
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
             handleUnknownSender(sender);
             return;
@@ -132,7 +132,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
                     tokens.writeRejection(header, slot, writer);
                     sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
                 } else {
-                    repeatAfterBarrier(deviceIndex, Arrays.copyOf(array, length), sender.createCopy());
+                    repeatAfterBarrier(deviceIndex, Arrays.copyOfRange(array, offset, offset + length), sender.createCopy());
                 }
             }
             case REPLAY -> {
@@ -182,7 +182,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private void repeatAfterBarrier(int deviceIndex, byte[] datagram, PeerAddress sender) {
         shard.getDeferredRequests().addRequest(state -> {
             if (state == BarrierWait.State.COMPLETED) {
-                handleDatagram(deviceIndex, datagram, datagram.length, sender, /* isAfterBarrier= */ true);
+                handleDatagram(deviceIndex, datagram, 0, datagram.length, sender, /* isAfterBarrier= */ true);
             } else {
                 sendUnavailable(datagram, sender);
             }
@@ -273,8 +273,8 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     }
 
     private void recordKeyGeneration(int slot) {
-        if (checkedKeyGeneration != keyGenerations.get(slot)) {
-            keyGenerations.put(slot, checkedKeyGeneration);
+        if (checkedKeyGeneration != slots.getRecords().getInt(slot, SessionRecord.KEY_GENERATION)) {
+            slots.getRecords().setField(slot, SessionRecord.KEY_GENERATION, checkedKeyGeneration);
             sessions.closeSession(slot);
         }
     }

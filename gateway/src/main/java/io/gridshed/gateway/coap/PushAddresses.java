@@ -1,6 +1,7 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.gateway.shard.SlotRecords;
+import io.gridshed.gateway.shard.SessionRecord;
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
 import java.util.BitSet;
 
@@ -10,15 +11,14 @@ import java.util.BitSet;
  */
 final class PushAddresses {
     private final AddressTable current;
-    private final AddressTable previous = new AddressTable(new SlotRecords());
+    private final AddressTable previous = new AddressTable(new SlotRecords(1), new SlotRecords.Field(0, 0, Long.SIZE));
 
-    /** The slots whose previous address has sent a replay since their newest request. */
-    private final BitSet contestedSlots = new BitSet();
-
+    private final SlotRecords records;
     private final PeerAddress scratch = new PeerAddress();
 
     PushAddresses(SlotRecords records) {
-        current = new AddressTable(records);
+        this.records = records;
+        current = new AddressTable(records, SessionRecord.ADDRESS);
     }
 
     boolean hasAddress(int slot) {
@@ -29,18 +29,18 @@ final class PushAddresses {
     void recordNewestRequest(int slot, PeerAddress sender) {
         if (current.hasAddress(slot)
                 && !isAt(current, slot, sender)
-                && (!contestedSlots.get(slot) || isAt(previous, slot, sender))) {
+                && (!isContested(slot) || isAt(previous, slot, sender))) {
             current.readAddress(slot, scratch);
             previous.setAddress(slot, scratch);
         }
         current.setAddress(slot, sender);
-        contestedSlots.clear(slot);
+        records.setFlag(slot, SessionRecord.IS_ADDRESS_CONTESTED, false);
     }
 
     /** Call it only for a request that is authentic. */
     void recordReplay(int slot, PeerAddress sender) {
         if (isAt(previous, slot, sender)) {
-            contestedSlots.set(slot);
+            records.setFlag(slot, SessionRecord.IS_ADDRESS_CONTESTED, true);
         }
     }
 
@@ -56,10 +56,14 @@ final class PushAddresses {
 
     /** Returns false if the slot's pushes go to one address only. */
     boolean tryReadSecondAddress(int slot, PeerAddress target) {
-        if (contestedSlots.get(slot)) {
+        if (isContested(slot)) {
             previous.readAddress(slot, target);
         }
-        return contestedSlots.get(slot);
+        return isContested(slot);
+    }
+
+    private boolean isContested(int slot) {
+        return records.isSet(slot, SessionRecord.IS_ADDRESS_CONTESTED);
     }
 
     private boolean isAt(AddressTable table, int slot, PeerAddress address) {

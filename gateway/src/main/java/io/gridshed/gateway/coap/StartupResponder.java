@@ -74,6 +74,11 @@ final class StartupResponder implements Worker {
     }
 
     @Override
+    public boolean isPaced() {
+        return shard.isPaced();
+    }
+
+    @Override
     public boolean runOnce() {
         boolean hasWork = shard.runOnce();
         if (recordingSource != null
@@ -188,7 +193,7 @@ final class StartupResponder implements Worker {
             if (deviceIndex < 0 || !coapShard.hasSession(deviceIndex)) {
                 StartupRequests.Request recorded = recording.readRequest((int) request);
                 coapShard.handleDatagram(
-                        deviceIndex, recorded.datagram(), recorded.datagram().length, recorded.sender());
+                        deviceIndex, recorded.datagram(), 0, recorded.datagram().length, recorded.sender());
             }
         }
 

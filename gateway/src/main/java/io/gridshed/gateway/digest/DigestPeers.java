@@ -144,8 +144,9 @@ public final class DigestPeers {
             servingPairs.clear();
         }
         int liveMask = findNodes(Subscription::isLive);
-        for (int deviceIndex : deviceIndexes) {
-            routeDevice(deviceIndex, liveMask);
+        for (int index = 0; index < deviceIndexes.length; index++) {
+            observations.prefetchBatchAt(deviceIndexes, index);
+            routeDevice(deviceIndexes[index], liveMask);
         }
         for (ServingPair pair : pairs) {
             notifyServingNode(pair.firstNodeIndex(), pair.deviceIndex(), pair.secondNodeIndex());

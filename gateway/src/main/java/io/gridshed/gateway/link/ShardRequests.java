@@ -1,5 +1,6 @@
 package io.gridshed.gateway.link;
 
+import io.gridshed.gateway.shard.MessageClass;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -58,7 +59,7 @@ final class ShardRequests {
             shard.selectRequestQueue(deviceIndex, request.getSync().getIsUrgent())
                     .submitTask(() -> handleSync(shard, session, request, deviceIndex, connectMillis));
         } else if (request.hasStatus()) {
-            shard.getConfirmationQueue()
+            shard.getQueue(MessageClass.CONFIRMATION)
                     .submitTask(() -> shard.handleConfirmation(
                             deviceIndex, request.getKeyGeneration(), new LinkStatusView(request.getStatus())));
         } else {

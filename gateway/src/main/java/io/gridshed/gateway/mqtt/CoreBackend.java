@@ -1,5 +1,6 @@
 package io.gridshed.gateway.mqtt;
 
+import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
@@ -85,7 +86,7 @@ public final class CoreBackend implements MqttBackend {
                                 () -> shard.handleSync(deviceIndex, keyGeneration, sync.request(), link, responder));
             }
             case Uplink.PushResponse response ->
-                shard.getConfirmationQueue()
+                shard.getQueue(MessageClass.CONFIRMATION)
                         .submitTask(() -> shard.handleConfirmation(
                                 deviceIndex,
                                 keyGeneration,

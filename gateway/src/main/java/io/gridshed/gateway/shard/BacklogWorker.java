@@ -1,14 +1,20 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.session.SlotRecords.Field;
 import io.gridshed.protocol.message.ReadingChunk;
 
 /** Takes uploads of buffered readings. It shares no queue or rate limit with the shards. */
 public final class BacklogWorker implements Worker {
+    static final int RECORD_WORD_COUNT = 2;
+    static final Field READING_FINGERPRINT = new Field(0, 0, 64);
+
+    private static final Field REQUEST_REFILL_MILLIS = new Field(1, 0, 32);
     private static final int QUEUE_CAPACITY = 1 << 13;
 
     private final GatewayClock clock;
     private final DeviceSlots slots;
     private final TaskQueue requestQueue;
+    private final BatchRunner requests;
     private final DeviceRateLimiter rateLimiter;
     private final UploadBatcher uploads;
     private long nowMillis;
@@ -23,7 +29,8 @@ public final class BacklogWorker implements Worker {
         this.slots = slots;
         this.uploads = uploads;
         requestQueue = new TaskQueue(QUEUE_CAPACITY, counters);
-        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
+        requests = new BatchRunner(requestQueue::pollBatch, /* prefetcher= */ null);
+        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords(), REQUEST_REFILL_MILLIS);
     }
 
     public TaskQueue getRequestQueue() {
@@ -33,7 +40,7 @@ public final class BacklogWorker implements Worker {
     @Override
     public boolean runOnce() {
         nowMillis = clock.getMonotonicMillis();
-        return uploads.runOnce(nowMillis) || requestQueue.runTasks();
+        return uploads.runOnce(nowMillis) || requests.runMessages(BATCH_SIZE) > 0;
     }
 
     /** Takes one chunk, on this worker's thread. The reply follows its commit. */

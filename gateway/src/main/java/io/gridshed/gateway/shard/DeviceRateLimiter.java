@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.session.SlotRecords;
 /** Limits each device's request rate with the generic cell rate algorithm, in 4 bytes per device. Not thread-safe. */
 final class DeviceRateLimiter {
     private final GatewayCounters counters;
@@ -8,11 +9,11 @@ final class DeviceRateLimiter {
     private final int burstMillis;
 
     /** Per slot: the low 32 bits of the time at which the device has its whole burst again. */
-    private final int refillTimeField;
+    private final SlotRecords.Field refillTimeField;
 
-    DeviceRateLimiter(GatewaySettings settings, GatewayCounters counters, SlotRecords records) {
+    DeviceRateLimiter(GatewaySettings settings, GatewayCounters counters, SlotRecords records, SlotRecords.Field refillTimeField) {
         this.records = records;
-        refillTimeField = records.addIntField();
+        this.refillTimeField = refillTimeField;
         this.counters = counters;
         intervalMillis = 1000 / settings.deviceRequestsPerS();
         burstMillis = intervalMillis * settings.deviceRequestBurst();
@@ -29,7 +30,7 @@ final class DeviceRateLimiter {
             counters.incrementCount(GatewayCounter.MESSAGES_RATE_LIMITED);
             return false;
         }
-        records.setInt(slot, refillTimeField, (int) nowMillis + debtMillis + intervalMillis);
+        records.setField(slot, refillTimeField, (int) nowMillis + debtMillis + intervalMillis);
         return true;
     }
 }

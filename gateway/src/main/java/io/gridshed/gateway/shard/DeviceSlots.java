@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.dispatch.observation.DenseSlots;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -7,11 +8,10 @@ import org.roaringbitmap.RoaringBitmap;
 public final class DeviceSlots {
     private final ShardLayout layout;
     private final int shardIndex;
-    private final SlotRecords records = new SlotRecords();
-    private final RoaringBitmap indexedDevices = new RoaringBitmap();
-    private int indexedSlotCount;
+    private final SlotRecords records;
 
-    DeviceSlots(ShardLayout layout, int shardIndex) {
+    DeviceSlots(ShardLayout layout, int shardIndex, int recordWordCount) {
+        records = new SlotRecords(recordWordCount);
         this.layout = layout;
         this.shardIndex = shardIndex;
     }
@@ -28,14 +28,6 @@ public final class DeviceSlots {
     /** Returns {@link DenseSlots#NOT_FOUND} for a device that has no slot or belongs to another shard. */
     public int findSlot(int deviceIndex) {
         return layout.getShardIndex(deviceIndex) == shardIndex ? layout.findSlot(deviceIndex) : DenseSlots.NOT_FOUND;
-    }
-
-    /** Returns the devices that have a slot. Only the shard's thread may call this, and it must not modify the result. */
-    RoaringBitmap getDevices() {
-        for (; indexedSlotCount < layout.getSlotCount(shardIndex); indexedSlotCount++) {
-            indexedDevices.add(getDeviceIndex(indexedSlotCount));
-        }
-        return indexedDevices;
     }
 
     public SlotRecords getRecords() {

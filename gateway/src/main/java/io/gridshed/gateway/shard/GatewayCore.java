@@ -33,6 +33,7 @@ public final class GatewayCore {
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final BacklogCreditAllocator credits;
+    private final CongestionController congestion;
     private final WorkerGroup<GatewayShard> shards;
     private final WorkerGroup<BacklogWorker> backlogWorkers;
 
@@ -55,13 +56,16 @@ public final class GatewayCore {
                 Objects.requireNonNull(dependencies.nodeLists().get(dependencies.region()))
                         .getNodes()
                         .size());
+        congestion = new CongestionController(settings.initialExchangesPerS(), clock.getMonotonicMillis());
         shards = WorkerGroup.createGroup(
                 new ShardLayout(
                         settings.computeShardCount(processorCount),
                         dependencies.digests().getObservations()::isExpected),
+                SessionRecord.WORD_COUNT,
                 slots -> createShard(dependencies, slots));
         backlogWorkers = WorkerGroup.createGroup(
                 new ShardLayout(settings.backlogThreadCount(), _ -> false),
+                BacklogWorker.RECORD_WORD_COUNT,
                 slots -> createBacklogWorker(dependencies, slots));
     }
 
@@ -127,6 +131,10 @@ public final class GatewayCore {
         return clock;
     }
 
+    public CongestionController getCongestion() {
+        return congestion;
+    }
+
     public BarrierScheduler getBarriers() {
         return barriers;
     }
@@ -134,20 +142,10 @@ public final class GatewayCore {
     private GatewayShard createShard(GatewayDependencies dependencies, DeviceSlots slots) {
         ShadowTable shadows = dependencies.control().getState().getShadows();
         var sessions = new SessionStates(registry, slots.getRecords());
-        var pushes = new PushScheduler(
-                settings,
-                clock,
-                barriers,
-                counters,
-                digests::getOtherNodeSilenceMillis,
-                shadows,
-                digests.getObservations(),
-                slots,
-                sessions);
-        var budget = new DatagramBudget(
-                (double) settings.initialExchangesPerS() / slots.getShardCount(),
-                pushes.getConfirmations(),
-                clock.getMonotonicMillis());
+        var prefetcher = new DevicePrefetcher(slots, sessions, digests.getObservations(), shadows);
+        var budget = new DatagramBudget(congestion, slots.getShardCount(), clock.getMonotonicMillis());
+        var tables = new PushScheduler.Tables(slots, sessions, shadows, prefetcher);
+        var pushes = new PushScheduler(settings, clock, barriers, counters, digests, budget, tables);
         var grants = new SyncResponder.Grants(credits, budget);
         var nodeLists = new SyncResponder.NodeLists(
                 new NodeAssigner(digests, budget.getReplyRatePerMillisecond()), dependencies.nodeLists());
@@ -160,14 +158,14 @@ public final class GatewayCore {
                         dependencies.control().getState(),
                         nodeLists,
                         grants,
-                        slots,
-                        sessions,
+                        tables,
                         pushes),
                 new ObservationRecorder(
                         clock, barriers, counters, dependencies.control().getState(), digests, slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
                 createUploadBatcher(dependencies, slots, ReadingSink.Priority.CURRENT),
-                new UnconfirmedCommands(clock, dependencies.control().getState(), digests.getObservations()));
+                new UnconfirmedCommands(clock, dependencies.control().getState(), digests.getObservations()),
+                prefetcher);
         return new GatewayShard(settings, clock, barriers, counters, slots, sessions, budget, handlers);
     }
 

@@ -16,7 +16,7 @@ import static io.gridshed.protocol.message.Limits.checkRange;
  * @param standbyPushDelayMs how long a standby waits for the primary's digest in {@link PushMode#DELAYED_STANDBY}
  * @param silentSessionS the time without a sync or upload after which a device gets only one push, as from a standby; it should
  *     exceed two keepalive intervals
- * @param initialExchangesPerS the round trips that a node's link is assumed to carry before confirmations measure it
+ * @param initialExchangesPerS the round trips that a node's link is assumed to carry where no confirmation measures it
  * @param maxPushesPerS an upper limit of a node's pushes, retransmissions included
  * @param deviceRequestsPerS the sustained rate of requests that a port of a node accepts from one device
  * @param deviceRequestBurst the number of requests that one device may send at once

@@ -20,6 +20,10 @@ import org.roaringbitmap.RoaringBitmap;
 public final class GatewayShard implements Worker {
     private static final int CONFIRMATION_QUEUE_CAPACITY = 1 << 16;
 
+    /** A shard that is behind catches up with its confirmations, before their timeouts add to its work. */
+    private static final int MAX_CONFIRMATIONS_PER_PASS = 4 * BATCH_SIZE;
+
+    private static final int MIN_BACKLOG_COUNT = 1000;
     private static final int RELEASE_WEIGHT = 128;
     private static final int CURTAILMENT_WEIGHT = 64;
     private static final int HANDSHAKE_WEIGHT = 64;
@@ -39,7 +43,8 @@ public final class GatewayShard implements Worker {
             ObservationRecorder recorder,
             OptOutRecorder optOuts,
             UploadBatcher uploads,
-            UnconfirmedCommands unconfirmedCommands) {}
+            UnconfirmedCommands unconfirmedCommands,
+            DevicePrefetcher prefetcher) {}
 
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
@@ -49,12 +54,9 @@ public final class GatewayShard implements Worker {
     private final TaskQueue confirmationQueue;
     private final RequestQueue requestQueue;
 
-    /** Precedes {@link #requestQueue} within their common traffic class, so it takes nothing from the pushes. */
     private final RequestQueue priorityQueue;
-
-    /** Of devices that the pushes of their release have missed, so that only a reply delivers it. */
     private final RequestQueue overdueQueue;
-
+    private final BatchRunner confirmations;
     private final UnconfirmedCommands unconfirmedCommands;
     private final RequestQueue handshakeQueue;
     private final DatagramBudget budget;
@@ -72,11 +74,11 @@ public final class GatewayShard implements Worker {
     private final SyncReadings syncReadings;
     private final ProbeResponder probes;
     private final DeferredRequests deferredRequests;
-    private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
-    private final IntConsumer changeHandler = this::handleShadowChange;
-    private RoaringBitmap appliedChanges = new RoaringBitmap();
+    private final CommandChanges changes;
     private boolean isSaturated;
+    private volatile boolean hasBacklog;
     private long readAheadEndMillis = Long.MIN_VALUE;
+    private long overdueReadAheadEndMillis = Long.MIN_VALUE;
     private long nowMillis;
 
     GatewayShard(
@@ -95,14 +97,16 @@ public final class GatewayShard implements Worker {
         this.slots = slots;
         this.sessions = sessions;
         confirmationQueue = new TaskQueue(CONFIRMATION_QUEUE_CAPACITY, counters);
-        requestQueue = new RequestQueue(counters);
-        priorityQueue = new RequestQueue(counters);
-        overdueQueue = new RequestQueue(counters);
+        confirmations = new BatchRunner(confirmationQueue::pollBatch, handlers.prefetcher());
+        requestQueue = new RequestQueue(counters, handlers.prefetcher());
+        priorityQueue = new RequestQueue(counters, handlers.prefetcher());
+        overdueQueue = new RequestQueue(counters, handlers.prefetcher());
         unconfirmedCommands = handlers.unconfirmedCommands();
-        handshakeQueue = new RequestQueue(counters);
-        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
-        confirmationRateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
+        handshakeQueue = new RequestQueue(counters, handlers.prefetcher());
+        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords(), SessionRecord.REQUEST_REFILL_MILLIS);
+        confirmationRateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords(), SessionRecord.CONFIRMATION_REFILL_MILLIS);
         pushes = handlers.pushes();
+        changes = new CommandChanges(slots, handlers.prefetcher(), pushes);
         recorder = handlers.recorder();
         optOuts = handlers.optOuts();
         syncs = handlers.syncs();
@@ -123,93 +127,133 @@ public final class GatewayShard implements Worker {
         return slots;
     }
 
+    public SendQueueLimit getSendQueueLimit() {
+        return budget.getSendQueueLimit();
+    }
+
     public DeferredRequests getDeferredRequests() {
         return deferredRequests;
     }
 
-    public TaskQueue getConfirmationQueue() {
-        return confirmationQueue;
+    /** Any thread may call this and the next two methods. */
+    public TaskQueue getQueue(MessageClass messageClass) {
+        return switch (messageClass) {
+            case CONFIRMATION -> confirmationQueue;
+            case HANDSHAKE -> handshakeQueue.getArrivals();
+            case OVERDUE_RELEASE -> overdueQueue.getArrivals();
+            case PENDING_RELEASE -> priorityQueue.getArrivals();
+            case ROUTINE -> requestQueue.getArrivals();
+        };
+    }
+
+    public TaskQueue selectRequestQueue(int deviceIndex, boolean isUrgentHandshake) {
+        return getQueue(classifyRequest(deviceIndex, isUrgentHandshake));
     }
 
     /**
-     * Returns the queue for a device's handshakes, syncs and current readings. Any thread may call this.
+     * Classifies a device's handshake, sync or current readings. For most, that is one test of a bitmap.
      *
      * @param deviceIndex negative for an unknown device
      * @param isUrgentHandshake whether this is the hello of a curtailed device, or completes any handshake
      */
-    public TaskQueue selectRequestQueue(int deviceIndex, boolean isUrgentHandshake) {
+    public MessageClass classifyRequest(int deviceIndex, boolean isUrgentHandshake) {
         if (deviceIndex < 0) {
-            return requestQueue.getArrivals();
+            return MessageClass.ROUTINE;
         }
         if (isUrgentHandshake) {
-            return handshakeQueue.getArrivals();
+            return MessageClass.HANDSHAKE;
         }
-        if (!unconfirmedCommands.mayHoldReplacedLease(deviceIndex)) {
-            return requestQueue.getArrivals();
+        if (pushes.isKnownConfirmed(slots.findSlot(deviceIndex))
+                || !unconfirmedCommands.mayHoldReplacedLease(deviceIndex)) {
+            return MessageClass.ROUTINE;
         }
-        return (unconfirmedCommands.isReleaseOverdue(deviceIndex) ? overdueQueue : priorityQueue).getArrivals();
+        return unconfirmedCommands.isReleaseOverdue(deviceIndex)
+                ? MessageClass.OVERDUE_RELEASE
+                : MessageClass.PENDING_RELEASE;
     }
 
     @Override
     public boolean runOnce() {
         nowMillis = clock.getMonotonicMillis();
-        budget.advanceTo(nowMillis, pushes.canSendPush());
-        applyShadowChanges();
-        pushes.advanceTo(nowMillis);
+        budget.advanceTo(nowMillis, pushes.canSendPush() || requestQueue.getTaskCount() > 0, pushes.hasFirstPushes());
+        pushes.setTime(nowMillis);
+        boolean hadWork = changes.applyChanges();
+        pushes.preparePushes();
         probes.advanceTo(nowMillis);
         requestQueue.advanceTo(nowMillis);
         priorityQueue.advanceTo(nowMillis);
         overdueQueue.advanceTo(nowMillis);
         handshakeQueue.advanceTo(nowMillis);
         updateSaturation();
+        hasBacklog = isSaturated || pushes.countQueuedPushes() * slots.getShardCount() > MIN_BACKLOG_COUNT;
         recorder.advanceTime();
         recorder.publishDigestIfDue(nowMillis);
         if (!barriers.hasCaughtUp()) {
             barriers.requestSyncBarrier();
         }
         deferredRequests.runDueHandlers();
-        boolean hadWork = confirmationQueue.runTasks();
+        hadWork |= confirmations.runMessages(MAX_CONFIRMATIONS_PER_PASS) > 0;
         hadWork |= syncs.sendReplies(nowMillis);
         hadWork |= uploads.runOnce(nowMillis);
-        return startExchanges() > 0 || hadWork;
+        hadWork |= startExchanges() > 0;
+        budget.reportPass();
+        return hadWork;
     }
 
-    /** A full socket drops requests of every class, so it is emptied while even a few devices may await a release. */
+    /**
+     * A full socket drops requests of every class, so it is emptied while even a few devices may await a release. While pushes wait,
+     * they deliver releases for less, except those that are overdue.
+     */
     @Override
     public boolean isSaturated() {
-        return isSaturated && nowMillis >= readAheadEndMillis;
+        return isSaturated && nowMillis >= (pushes.hasQueuedPushes() ? overdueReadAheadEndMillis : readAheadEndMillis);
+    }
+
+    @Override
+    public boolean isPaced() {
+        return pushes.canSendPush() || syncs.isPaced() || requestQueue.getTaskCount() > 0;
     }
 
     /** Saturation lasts while the socket delivers full batches, unless reading ahead finds more urgent messages. */
     private void updateSaturation() {
         int priorityTaskCount = priorityQueue.getTaskCount() + overdueQueue.getTaskCount();
+        boolean hasPushes = pushes.hasQueuedPushes();
+        int urgentTaskCount = handshakeQueue.getTaskCount() + (hasPushes ? 0 : priorityTaskCount);
         isSaturated = (requestQueue.isOverloaded() || (isSaturated && requestQueue.getTaskCount() > BATCH_SIZE / 2))
-                && !pushes.hasQueuedPushes()
-                && handshakeQueue.getTaskCount() + priorityTaskCount < MIN_READ_AHEAD_HANDSHAKE_COUNT;
+                && urgentTaskCount < MIN_READ_AHEAD_HANDSHAKE_COUNT;
         if (priorityTaskCount > 0) {
             readAheadEndMillis = nowMillis + PRIORITY_READ_AHEAD_MILLIS;
         }
-        if (isSaturated || requestQueue.hasDroppedTask()) {
+        if (overdueQueue.getTaskCount() > 0) {
+            overdueReadAheadEndMillis = nowMillis + PRIORITY_READ_AHEAD_MILLIS;
+        }
+        if ((isSaturated && !hasPushes) || requestQueue.hasDroppedTask()) {
             budget.recordOverload();
         }
-        if (isSaturated) {
+        if (isSaturated && !hasPushes) {
             // A reply that waits less for its barrier is overtaken by fewer repetitions of its request.
             barriers.requestBarrier();
         }
     }
 
+    /** Returns whether many commands wait for their turn, or requests for the processor. Any thread may call this. */
+    public boolean hasBacklog() {
+        return hasBacklog;
+    }
+
     private int runRequests(int maxCount) {
         int count = priorityQueue.runTasks(maxCount);
+        count += probes.sendReplies(maxCount - count);
         return count + requestQueue.runTasks(maxCount - count);
     }
 
-    /** Requests alone need no pacing, since the link that carried them also carries one reply for each. */
+    /** Requests alone are paced only on a slow link, which the answers to a queue of them would overflow. */
     private int startExchanges() {
-        if (!pushes.canSendPush()) {
+        if (!pushes.hasQueuedPushes() && !budget.hasSlowLink()) {
             return trafficClasses.runBatch(BATCH_SIZE);
         }
-        int count = trafficClasses.runBatch(Math.min(BATCH_SIZE, budget.getTokenCount()));
-        budget.spendTokens(count);
+        int count = trafficClasses.runBatch(Math.min(BATCH_SIZE, budget.computeAllowedCount()));
+        budget.spendTokens(count, pushes.canSendPush());
         return count;
     }
 
@@ -295,26 +339,8 @@ public final class GatewayShard implements Worker {
         return rateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis);
     }
 
-    /** Called by the apply thread. The changes that the shard has not taken yet merge into one bitmap. */
+    /** Called by the apply thread. */
     void reportShadowChange(RoaringBitmap deviceIndexes) {
-        changedDevices.updateAndGet(
-                pending -> pending == null ? deviceIndexes : RoaringBitmap.or(pending, deviceIndexes));
-    }
-
-    private void applyShadowChanges() {
-        RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
-        if (deviceIndexes != null) {
-            // In a large cell, an event changes many more devices than one shard serves.
-            appliedChanges = deviceIndexes;
-            RoaringBitmap served = slots.getDevices();
-            (deviceIndexes.cardinalityExceeds(served.getCardinality()) ? served : deviceIndexes).forEach(changeHandler);
-        }
-    }
-
-    private void handleShadowChange(int deviceIndex) {
-        int slot = appliedChanges.contains(deviceIndex) ? slots.findSlot(deviceIndex) : DenseSlots.NOT_FOUND;
-        if (slot != DenseSlots.NOT_FOUND) {
-            pushes.handleCommandChange(slot);
-        }
+        changes.reportChange(deviceIndexes);
     }
 }

@@ -25,6 +25,11 @@ final class IntDeque {
         return elements[getPosition(Objects.checkIndex(0, size))];
     }
 
+    /** Returns the last element for {@code offset} 0, and so on. */
+    int getFromEnd(int offset) {
+        return elements[getPosition(Objects.checkIndex(size - 1 - offset, size))];
+    }
+
     int removeFirst() {
         int first = getFirst();
         head = getPosition(1);

@@ -113,14 +113,16 @@ final class ObservationRecorder {
 
     private void recordConfirmation(int deviceIndex, long appliedIndex) {
         long previousIndex = observations.getConfirmedIndex(deviceIndex);
+        long commandIndex = shadows.getCommandIndex(deviceIndex);
         if (appliedIndex > previousIndex) {
             observations.recordConfirmation(deviceIndex, appliedIndex);
-            long commandIndex = shadows.getCommandIndex(deviceIndex);
             if (previousIndex < commandIndex && commandIndex <= appliedIndex) {
                 counters.incrementCount(GatewayCounter.COMMANDS_CONFIRMED);
-                pushes.handleCommandConfirmed(slots.getSlot(deviceIndex));
                 isUrgent = true;
             }
+        }
+        if (commandIndex <= appliedIndex) {
+            pushes.handleCommandConfirmed(slots.getSlot(deviceIndex));
         }
     }
 

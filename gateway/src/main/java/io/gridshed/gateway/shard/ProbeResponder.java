@@ -5,21 +5,22 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntConsumer;
 
-/** Answers each device's last router probe after its delay. */
+/** Answers each device's last router probe after its delay. The replies are routine traffic, since a late one proves no less. */
 final class ProbeResponder {
     private static final int TICK_MILLIS = 500;
     private static final int BUCKET_COUNT = 1024;
 
     private final TimerWheel timers;
     private final Int2ObjectMap<Responder> respondersBySlot = new Int2ObjectOpenHashMap<>();
-    private final IntConsumer expiryHandler;
+    private final IntDeque dueSlots = new IntDeque();
+    private final IntConsumer expiryHandler = dueSlots::addLast;
+    private final GatewayClock clock;
+    private final GatewayCounters counters;
 
     ProbeResponder(GatewayClock clock, GatewayCounters counters) {
+        this.clock = clock;
+        this.counters = counters;
         timers = new TimerWheel(TICK_MILLIS, BUCKET_COUNT, clock.getMonotonicMillis());
-        expiryHandler = slot -> {
-            counters.incrementCount(GatewayCounter.PUSHES_PROBE);
-            respondersBySlot.remove(slot).sendReply(SyncPayloads.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
-        };
     }
 
     void addProbe(int slot, int delayMillis, Responder responder) {
@@ -30,5 +31,21 @@ final class ProbeResponder {
 
     void advanceTo(long nowMillis) {
         timers.advanceTo(nowMillis, expiryHandler);
+    }
+
+    /** Sends at most {@code maxCount} of the replies that are due, and returns how many. */
+    int sendReplies(int maxCount) {
+        int count = 0;
+        while (count < maxCount && !dueSlots.isEmpty()) {
+            int slot = dueSlots.removeFirst();
+            // A probe that has arrived since then has a timer of its own.
+            Responder responder = timers.hasTimer(slot) ? null : respondersBySlot.remove(slot);
+            if (responder != null) {
+                counters.incrementCount(GatewayCounter.PUSHES_PROBE);
+                responder.sendReply(SyncPayloads.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
+                count++;
+            }
+        }
+        return count;
     }
 }

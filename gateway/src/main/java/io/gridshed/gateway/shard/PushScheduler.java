@@ -1,22 +1,25 @@
 package io.gridshed.gateway.shard;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.gridshed.cellstate.ShadowCursor;
 import io.gridshed.cellstate.ShadowTable;
 import io.gridshed.dispatch.observation.DeviceObservations;
+import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.gateway.shard.GatewaySettings.PushMode;
-import io.gridshed.registry.time.TimerWheel;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
+import io.gridshed.gateway.shard.PushQueues.PushState;
+import io.gridshed.protocol.session.SlotRecords;
 
 /**
  * Pushes to the devices of one shard whose command is newer than their confirmation.
  *
- * <p>Queues and timers hold slots, never commands. Every transmission reads the shadow table and the observations
- * anew, so a confirmation need not touch this class, and a superseded command cannot be sent.
+ * <p>Queues hold slots, never commands. Every transmission reads the shadow table, the observations and the device's opt-out
+ * anew, so a superseded command cannot be sent.
  */
 final class PushScheduler {
+    /** After this long without a sync, a device's address may belong to someone else. */
+    static final int EXPIRED_SESSION_SECONDS = 600;
+
     private static final int UNKNOWN_ROUND_TRIP_MILLIS = 200;
     private static final int MIN_TIMEOUT_MILLIS = 150;
 
@@ -35,63 +38,50 @@ final class PushScheduler {
     /** After these, the device gets its state from its next sync. */
     private static final int MAX_ATTEMPTS = 8;
 
-    /** After this long without a sync, a device's address may belong to someone else. */
-    static final int EXPIRED_SESSION_SECONDS = 600;
+    /** A shard is busy once its first pushes have waited this long, or its confirmations are this late. */
+    private static final int MIN_BUSY_MILLIS = 100;
 
-    private static final int RETRANSMISSION_TICK_MILLIS = 10;
-    private static final int TIMER_BUCKET_COUNT = 1024;
-    private static final int MAX_TIMER_DELAY_MILLIS = 10_000;
+    private static final int URGENCY_INTERVAL_MILLIS = 500;
 
-    /** The attempt count of a new command. Each delay of a standby raises it, so a standby waits at most twice. */
-    private static final byte NEW_COMMAND = -2;
+    /** The per-device state of one shard. */
+    record Tables(DeviceSlots slots, SessionStates sessions, ShadowTable shadows, DevicePrefetcher prefetcher) {}
 
-    /**
-     * @param retries retransmissions and delayed standby pushes, which use only what {@code firsts} leave
-     * @param offlineRetries those to devices that are probably offline
-     */
-    private record PushQueues(SlotQueue firsts, SlotQueue retries, SlotQueue offlineRetries) {
-        PushQueues() {
-            this(new SlotQueue(), new SlotQueue(), new SlotQueue());
-        }
-
-        boolean isEmpty() {
-            return firsts.isEmpty() && retries.isEmpty() && offlineRetries.isEmpty();
-        }
-    }
+    /** The states of releases or of curtailments. Retransmissions use only what first pushes leave. */
+    private record CommandKind(
+            PushState deferred, PushState first, PushState repeated, PushState offline, StandbyQueue standby) {}
 
     private final GatewaySettings settings;
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
-    private final IntUnaryOperator otherNodeSilenceMillis;
-    private final DeviceSlots slots;
-    private final ShadowTable shadows;
+    private final DigestExchange digests;
     private final DeviceObservations observations;
+    private final DatagramBudget budget;
+    private final DeviceSlots slots;
+    private final SlotRecords records;
+    private final ShadowTable shadows;
     private final SessionStates sessions;
+    private final DevicePrefetcher prefetcher;
     private final ShadowCursor state;
-    private final TimerWheel timers;
-    private final IntConsumer timeoutHandler = this::enqueueIfUnconfirmed;
-    private final PushQueues releases = new PushQueues();
-    private final PushQueues curtailments = new PushQueues();
-    private final ConfirmationMeter confirmations = new ConfirmationMeter();
+    private final PushQueues queues;
+    private final CommandKind releases;
+    private final CommandKind curtailments;
+
+    /** The slots whose present command this shard has seen confirmed. Any other may be confirmed too. */
+    private final SlotSet confirmedSlots = new SlotSet();
+
+    private final RetransmissionQueues retransmissions = new RetransmissionQueues(confirmedSlots, this::handleTimeout);
+    private final int[] batch = new int[Worker.BATCH_SIZE];
 
     /** Enforces {@code max_pushes_per_s}. */
     private final TokenBucket rateLimit = new TokenBucket();
 
     private final double maxPushesPerMillisecond;
-
-    /** Per slot: whether a push is due. A queue entry without this is stale. */
-    private boolean[] isDue = new boolean[0];
-
-    /** Per slot: the transmissions of the present command, or from {@link #NEW_COMMAND} to 0 before the first. */
-    private byte[] attemptCounts = new byte[0];
-
     private long nowMillis;
+    private long urgencyMillis;
+    private long firstsEmptyMillis;
 
-    /** The time of {@link #timers}. It lags by the confirmation delay, so that no queued push is sent again. */
-    private long timerMillis;
-
-    /** Whether curtailments may be sent until the next {@link #advanceTo}, and their write deadline. */
+    /** Whether curtailments may be sent until the next {@link #preparePushes}, and their write deadline. */
     private boolean isSendWindowOpen;
 
     private long sendWindowEndNanos;
@@ -101,39 +91,58 @@ final class PushScheduler {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            IntUnaryOperator otherNodeSilenceMillis,
-            ShadowTable shadows,
-            DeviceObservations observations,
-            DeviceSlots slots,
-            SessionStates sessions) {
+            DigestExchange digests,
+            DatagramBudget budget,
+            Tables tables) {
         this.settings = settings;
         this.clock = clock;
         this.barriers = barriers;
         this.counters = counters;
-        this.otherNodeSilenceMillis = otherNodeSilenceMillis;
-        this.shadows = shadows;
-        this.observations = observations;
-        this.slots = slots;
-        this.sessions = sessions;
-        nowMillis = clock.getMonotonicMillis();
+        this.digests = digests;
+        this.budget = budget;
+        observations = digests.getObservations();
+        slots = tables.slots();
+        records = slots.getRecords();
+        sessions = tables.sessions();
+        shadows = tables.shadows();
+        prefetcher = tables.prefetcher();
         state = shadows.createCursor();
-        timers = new TimerWheel(RETRANSMISSION_TICK_MILLIS, TIMER_BUCKET_COUNT, nowMillis);
-        timerMillis = nowMillis;
+        queues = new PushQueues(records);
+        releases = createKind(
+                PushState.DEFERRED_RELEASE,
+                PushState.FIRST_RELEASE,
+                PushState.REPEATED_RELEASE,
+                PushState.OFFLINE_RELEASE);
+        curtailments = createKind(
+                PushState.DEFERRED_CURTAILMENT,
+                PushState.FIRST_CURTAILMENT,
+                PushState.REPEATED_CURTAILMENT,
+                PushState.OFFLINE_CURTAILMENT);
+        nowMillis = clock.getMonotonicMillis();
         maxPushesPerMillisecond = settings.maxPushesPerS() / 1000.0 / slots.getShardCount();
     }
 
-    ConfirmationMeter getConfirmations() {
-        return confirmations;
-    }
-
-    /** Queues the retransmissions that are due, and keeps the send window open while curtailments wait. */
-    void advanceTo(long newMillis) {
+    /** Call this first in each pass. */
+    void setTime(long newMillis) {
         rateLimit.refillTokens(newMillis - nowMillis, maxPushesPerMillisecond, hasQueuedPushes());
         nowMillis = newMillis;
-        timerMillis = Math.max(timerMillis, nowMillis - confirmations.getDelayMillis());
-        timers.advanceTo(timerMillis, timeoutHandler);
+    }
+
+    /** Queues the retransmissions and takeovers that are due, and keeps the send window open while curtailments wait. */
+    void preparePushes() {
+        // Timeouts lag by the delay of the confirmations, so that no push in a queue of the network is sent again.
+        retransmissions.advanceTo(nowMillis - budget.getQueueDelayMillis());
+        firstsEmptyMillis = hasFirstPushes() ? firstsEmptyMillis : nowMillis;
+        boolean isBusy = Math.max(nowMillis - firstsEmptyMillis, budget.getQueueDelayMillis()) > MIN_BUSY_MILLIS;
+        if (isBusy && nowMillis - urgencyMillis >= URGENCY_INTERVAL_MILLIS) {
+            // Without frequent digests, this node's standbys would take it for silent.
+            urgencyMillis = nowMillis;
+            digests.reportCommandChange();
+        }
+        releases.standby().advanceTo(nowMillis, isBusy);
+        curtailments.standby().advanceTo(nowMillis, isBusy);
         isSendWindowOpen = false;
-        if (!curtailments.isEmpty()) {
+        if (hasQueuedPushes(curtailments)) {
             barriers.requestBarrier();
             Barrier barrier = barriers.getNewestCompleted();
             isSendWindowOpen = barrier.isSendWindowOpen(clock.getMonotonicNanos()) && clock.isRegionTimeValid();
@@ -143,29 +152,53 @@ final class PushScheduler {
 
     /** Starts pushing a command that has just changed. */
     void handleCommandChange(int slot) {
-        if (sessions.getLink(slot) != null) {
-            ensureCapacity(slot);
-            timers.cancelTimer(slot);
-            attemptCounts[slot] = NEW_COMMAND;
-            enqueueIfUnconfirmed(slot);
+        confirmedSlots.removeSlot(slot);
+        if (sessions.getLink(slot) == null) {
+            return;
+        }
+        records.setField(slot, SessionRecord.PUSH_ATTEMPT_COUNT, 0);
+        if (!checkUnconfirmed(slot)) {
+            return;
+        }
+        CommandKind kind = getKind(slot);
+        boolean isSilent = isSilent(slot);
+        boolean isPrimary = sessions.isPrimary(slot) && !isSilent;
+        records.setFlag(slot, SessionRecord.IS_PUSH_SAMPLED, isPrimary);
+        if (!isPrimary && settings.pushMode() == PushMode.PRIMARY_ONLY) {
+            queues.setState(slot, PushState.IDLE);
+        } else if (isSilent) {
+            queues.setState(slot, kind.offline());
+        } else if (isPrimary || settings.pushMode() == PushMode.BOTH) {
+            queues.setState(slot, kind.first());
+        } else if (queues.getState(slot) != kind.deferred()) {
+            queues.setState(slot, kind.deferred());
+            kind.standby().addSlot(slot, nowMillis);
         }
     }
 
+    /** Returns false for some confirmed commands too. Any thread may call this, with any slot. */
+    boolean isKnownConfirmed(int slot) {
+        return confirmedSlots.containsSlot(slot);
+    }
+
+    /** Call this for each status of the device that confirms its present command. */
     void handleCommandConfirmed(int slot) {
-        if (slot < attemptCounts.length
-                && attemptCounts[slot] > 0
-                && attemptCounts[slot] <= EARLY_ATTEMPT_COUNT
-                && hasDirectLink(slot)) {
-            confirmations.recordConfirmation(slot, getRoundTripMillis(slot), nowMillis);
+        if (confirmedSlots.containsSlot(slot)) {
+            return;
         }
+        if (getAttemptCount(slot) > 0 && records.isSet(slot, SessionRecord.IS_PUSH_SAMPLED)) {
+            // The confirmation may answer a retransmission, but only if no first push has been waiting.
+            budget.recordConfirmation((char) (nowMillis - records.getInt(slot, SessionRecord.FIRST_PUSH_MILLIS)));
+        }
+        markConfirmed(slot);
     }
 
     /** Counts a sync reply with an unconfirmed command as its first transmission, so that a lost one is repeated. */
     void handleReplySent(int slot) {
-        if (isUnconfirmed(getDeviceIndex(slot))) {
-            ensureCapacity(slot);
-            isDue[slot] = false;
-            recordAttempt(slot, 1, /* isFirstPush= */ false);
+        if (isUnconfirmed(slots.getDeviceIndex(slot))) {
+            confirmedSlots.removeSlot(slot);
+            records.setFlag(slot, SessionRecord.IS_PUSH_SAMPLED, false);
+            recordAttempt(slot, 1);
         }
     }
 
@@ -174,145 +207,176 @@ final class PushScheduler {
      * heartbeat is answered with the command.
      */
     void handleDeviceContact(int slot) {
-        if (slot < isDue.length && isDue[slot] && isSilent(slot)) {
-            isDue[slot] = false;
+        if (queues.getState(slot) != PushState.IDLE && isSilent(slot)) {
+            queues.setState(slot, PushState.IDLE);
         }
     }
 
     /** Returns whether a push is queued, or follows within one timeout unless the device confirms first. */
     boolean isPushImminent(int slot) {
-        return slot < isDue.length
-                && attemptCounts[slot] < EARLY_ATTEMPT_COUNT
-                && (isDue[slot] || timers.hasTimer(slot))
-                && isUnconfirmed(getDeviceIndex(slot));
+        return queues.getState(slot) != PushState.IDLE
+                && getAttemptCount(slot) < EARLY_ATTEMPT_COUNT
+                && isUnconfirmed(slots.getDeviceIndex(slot));
+    }
+
+    /** Leaves out those to offline devices, and curtailments that could not be sent. */
+    int countQueuedPushes() {
+        return countQueuedPushes(releases) + (isSendWindowOpen ? countQueuedPushes(curtailments) : 0);
+    }
+
+    boolean hasFirstPushes() {
+        return hasSlots(releases.first())
+                || hasSlots(curtailments.first())
+                || releases.standby().hasSilentPrimary()
+                || curtailments.standby().hasSilentPrimary();
     }
 
     boolean hasQueuedPushes() {
-        return !releases.isEmpty() || !curtailments.isEmpty();
+        return hasQueuedPushes(releases) || hasQueuedPushes(curtailments);
     }
 
     /** Returns whether a push waits for nothing but its turn. A release needs no barrier. */
     boolean canSendPush() {
-        return (!releases.isEmpty() || (isSendWindowOpen && !curtailments.isEmpty())) && rateLimit.getTokenCount() > 0;
+        return (hasQueuedPushes(releases) || (isSendWindowOpen && hasQueuedPushes(curtailments)))
+                && rateLimit.getTokenCount() > 0;
     }
 
     /** Each of the three send methods sends at most {@code maxCount} pushes, and returns how many. */
     int sendReleases(int maxCount) {
-        return sendPushes(releases.firsts(), releases.retries(), maxCount);
+        return sendCommands(releases, maxCount);
     }
 
     int sendCurtailments(int maxCount) {
-        return isSendWindowOpen ? sendPushes(curtailments.firsts(), curtailments.retries(), maxCount) : 0;
+        return isSendWindowOpen ? sendCommands(curtailments, maxCount) : 0;
     }
 
     int sendToOfflineDevices(int maxCount) {
-        return isSendWindowOpen
-                ? sendPushes(releases.offlineRetries(), curtailments.offlineRetries(), maxCount)
-                : sendPushes(releases.offlineRetries(), maxCount);
+        int sentCount = sendPushes(releases.offline(), maxCount);
+        return sentCount + (isSendWindowOpen ? sendPushes(curtailments.offline(), maxCount - sentCount) : 0);
     }
 
-    private int sendPushes(SlotQueue firstQueue, SlotQueue secondQueue, int maxCount) {
-        int sentCount = sendPushes(firstQueue, maxCount);
-        return sentCount + sendPushes(secondQueue, maxCount - sentCount);
+    private CommandKind createKind(PushState deferred, PushState first, PushState repeated, PushState offline) {
+        var devices = new StandbyQueue.Devices(
+                slot -> observations.getServingPeer(slots.getDeviceIndex(slot)),
+                slot -> digests.getOtherNodeSilenceMillis(slots.getDeviceIndex(slot)),
+                slot -> queues.getState(slot) == deferred && checkUnconfirmed(slot),
+                (list, startIndex) ->
+                        prefetchSlots(list.elements(), startIndex, Math.min(list.size(), startIndex + batch.length)));
+        var standby = new StandbyQueue(settings.standbyPushDelayMs(), devices, (slot, isPrimarySilent) -> {
+            // What a working primary has left over is mostly offline, so it says nothing about the link.
+            records.setFlag(slot, SessionRecord.IS_PUSH_SAMPLED, isPrimarySilent);
+            queues.setState(slot, isPrimarySilent ? first : repeated);
+        });
+        return new CommandKind(deferred, first, repeated, offline, standby);
     }
 
-    private int sendPushes(SlotQueue queue, int maxCount) {
+    private int sendCommands(CommandKind kind, int maxCount) {
+        int sentCount = sendPushes(kind.first(), maxCount);
+        kind.standby().takeOverSlots(Math.min(maxCount - sentCount, rateLimit.getTokenCount()), /* includesSlow= */ false);
+        sentCount += sendPushes(kind.first(), maxCount - sentCount);
+        sentCount += sendPushes(kind.repeated(), maxCount - sentCount);
+        kind.standby().takeOverSlots(Math.min(maxCount - sentCount, rateLimit.getTokenCount()), /* includesSlow= */ true);
+        return sentCount + sendPushes(kind.repeated(), maxCount - sentCount);
+    }
+
+    private int sendPushes(PushState queuedState, int maxCount) {
+        SlotSet queue = queues.getSlots(queuedState);
         int allowedCount = Math.min(maxCount, rateLimit.getTokenCount());
         if (queue.isEmpty() || allowedCount == 0) {
             return 0;
         }
-        long regionTimeMillis = clock.getRegionTimeMillis();
+        long deliverByMillis = GatewayClock.computeDeliverByMillis(clock.getRegionTimeMillis());
         long releaseDeadlineNanos = clock.getDefaultWriteDeadlineNanos();
         int sentCount = 0;
         while (sentCount < allowedCount && !queue.isEmpty()) {
-            int slot = queue.removeSlot();
-            if (isDue[slot] && trySendPush(slot, regionTimeMillis, releaseDeadlineNanos)) {
-                sentCount++;
+            int slotCount = queue.copyNextSlots(batch, Math.min(batch.length, allowedCount - sentCount));
+            prefetchSlots(batch, 0, slotCount);
+            for (int index = 0; index < slotCount; index++) {
+                sentCount += trySendPush(batch[index], deliverByMillis, releaseDeadlineNanos) ? 1 : 0;
             }
         }
         rateLimit.spendTokens(sentCount);
         return sentCount;
     }
 
-    private boolean trySendPush(int slot, long regionTimeMillis, long releaseDeadlineNanos) {
-        isDue[slot] = false;
-        int deviceIndex = getDeviceIndex(slot);
-        DeviceLink link = sessions.getLink(slot);
-        int silentSeconds = sessions.getSecondsSinceContact(slot, nowMillis);
-        if (link == null || silentSeconds > EXPIRED_SESSION_SECONDS || !isUnconfirmed(deviceIndex)) {
-            return false;
+    private void prefetchSlots(int[] slotArray, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            prefetcher.addDevice(slots.getDeviceIndex(slotArray[index]));
         }
-        boolean isSilent = isSilent(slot);
-        boolean isStandby = isSilent || !sessions.isPrimary(slot);
-        if (isStandby && deferStandbyPush(slot)) {
+        prefetcher.prefetchDevices();
+    }
+
+    private boolean trySendPush(int slot, long deliverByMillis, long releaseDeadlineNanos) {
+        queues.setState(slot, PushState.IDLE);
+        int deviceIndex = slots.getDeviceIndex(slot);
+        DeviceLink link = sessions.getLink(slot);
+        if (link == null
+                || sessions.getSecondsSinceContact(slot, nowMillis) > EXPIRED_SESSION_SECONDS
+                || !checkUnconfirmed(slot)) {
             return false;
         }
         state.readNextState(deviceIndex, observations.getConfirmedIndex(deviceIndex));
         if (state.isCurtailment()) {
             if (!isSendWindowOpen) {
-                enqueueIfUnconfirmed(slot);
+                queues.setState(slot, curtailments.repeated());
                 return false;
             }
-
             // A curtailment that has expired is pushed too, because it ends the longer lease that the device may hold.
             if (sessions.isOptedOut(slot, deviceIndex)) {
                 return false;
             }
         }
         link.sendPush(
-                deviceIndex,
-                state,
-                GatewayClock.computeDeliverByMillis(regionTimeMillis),
-                state.isCurtailment() ? sendWindowEndNanos : releaseDeadlineNanos);
-        int attemptCount = Math.max(attemptCounts[slot], 0) + 1;
-        countPush(isStandby, attemptCount);
-        recordAttempt(slot, isSilent ? MAX_ATTEMPTS : attemptCount, attemptCounts[slot] == NEW_COMMAND && !isSilent);
+                deviceIndex, state, deliverByMillis, state.isCurtailment() ? sendWindowEndNanos : releaseDeadlineNanos);
+        boolean isSilent = isSilent(slot);
+        int attemptCount = getAttemptCount(slot) + 1;
+        if (attemptCount == 1) {
+            recordFirstPush(slot, !isSilent && link.isDirect());
+        }
+        countPush(isSilent || !sessions.isPrimary(slot), attemptCount);
+        recordAttempt(slot, isSilent ? MAX_ATTEMPTS : attemptCount);
         return true;
     }
 
-    /**
-     * Returns whether a standby leaves the push to a primary that has not been silent for the standby delay. Its waits
-     * start at the head of the queue: all nodes work through the same order, so that is when the primary sends.
-     */
-    private boolean deferStandbyPush(int slot) {
-        if (attemptCounts[slot] >= 0 || settings.pushMode() != PushMode.DELAYED_STANDBY) {
-            return attemptCounts[slot] < 0 && settings.pushMode() == PushMode.PRIMARY_ONLY;
+    private void recordFirstPush(int slot, boolean mayBeSampled) {
+        if (mayBeSampled && records.isSet(slot, SessionRecord.IS_PUSH_SAMPLED)) {
+            records.setField(slot, SessionRecord.FIRST_PUSH_MILLIS, nowMillis);
+            budget.recordSample();
+        } else {
+            records.setFlag(slot, SessionRecord.IS_PUSH_SAMPLED, false);
         }
-        int remainingMillis = settings.standbyPushDelayMs() - otherNodeSilenceMillis.applyAsInt(getDeviceIndex(slot));
-        if (remainingMillis > 0) {
-            attemptCounts[slot]++;
-            scheduleTimer(slot, remainingMillis);
-        }
-        return remainingMillis > 0;
     }
 
-    private int computeTimeoutMillis(int slot) {
+    private void recordAttempt(int slot, int attemptCount) {
+        records.setField(slot, SessionRecord.PUSH_ATTEMPT_COUNT, attemptCount);
+        records.setField(slot, SessionRecord.LAST_PUSH_MILLIS, nowMillis);
+        queues.setState(slot, attemptCount < MAX_ATTEMPTS ? PushState.SENT : PushState.IDLE);
+        if (attemptCount < MAX_ATTEMPTS) {
+            retransmissions.addPush(slot, nowMillis, computeTimeoutMillis(slot, attemptCount));
+        }
+    }
+
+    private int computeTimeoutMillis(int slot, int attemptCount) {
         DeviceLink link = sessions.getLink(slot);
         if (link != null && link.isReliable()) {
-            return RELIABLE_TIMEOUT_MILLIS << (attemptCounts[slot] - 1);
+            return RELIABLE_TIMEOUT_MILLIS << (attemptCount - 1);
         }
-        int timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, getRoundTripMillis(slot) + TIMEOUT_MARGIN_MILLIS);
-        return attemptCounts[slot] < EARLY_ATTEMPT_COUNT
-                ? Math.min(timeoutMillis, MAX_EARLY_TIMEOUT_MILLIS)
-                : timeoutMillis << (attemptCounts[slot] - EARLY_ATTEMPT_COUNT + 1);
-    }
-
-    private void scheduleTimer(int slot, int delayMillis) {
-        timers.scheduleTimer(slot, Math.min(delayMillis + (int) (nowMillis - timerMillis), MAX_TIMER_DELAY_MILLIS));
-    }
-
-    private int getRoundTripMillis(int slot) {
         int roundTripMillis = sessions.getRoundTripMillis(slot);
-        return roundTripMillis == 0 ? UNKNOWN_ROUND_TRIP_MILLIS : roundTripMillis;
+        int timeoutMillis = Math.max(
+                MIN_TIMEOUT_MILLIS,
+                (roundTripMillis == 0 ? UNKNOWN_ROUND_TRIP_MILLIS : roundTripMillis) + TIMEOUT_MARGIN_MILLIS);
+        return attemptCount < EARLY_ATTEMPT_COUNT
+                ? Math.min(timeoutMillis, MAX_EARLY_TIMEOUT_MILLIS)
+                : timeoutMillis << (attemptCount - EARLY_ATTEMPT_COUNT + 1);
     }
 
-    private void recordAttempt(int slot, int attemptCount, boolean isFirstPush) {
-        attemptCounts[slot] = (byte) attemptCount;
-        if (attemptCount < MAX_ATTEMPTS) {
-            if (hasDirectLink(slot)) {
-                confirmations.recordPush(slot, isFirstPush, getRoundTripMillis(slot), nowMillis);
-            }
-            scheduleTimer(slot, computeTimeoutMillis(slot));
+    private void handleTimeout(int slot, int sentMillis) {
+        if (queues.getState(slot) == PushState.SENT
+                && records.getInt(slot, SessionRecord.LAST_PUSH_MILLIS) == (char) sentMillis
+                && checkUnconfirmed(slot)) {
+            CommandKind kind = getKind(slot);
+            boolean isOffline = getAttemptCount(slot) >= EARLY_ATTEMPT_COUNT || isSilent(slot);
+            queues.setState(slot, isOffline ? kind.offline() : kind.repeated());
         }
     }
 
@@ -322,22 +386,42 @@ final class PushScheduler {
         counters.incrementCount(isStandby ? GatewayCounter.PUSHES_STANDBY : primaryCounter);
     }
 
-    private void enqueueIfUnconfirmed(int slot) {
-        if (isUnconfirmed(getDeviceIndex(slot))) {
-            enqueueSlot(slot);
+    /** Returns whether the command is unconfirmed. Otherwise it ends the pushes: another node may have heard the confirmation. */
+    private boolean checkUnconfirmed(int slot) {
+        boolean isUnconfirmed = isUnconfirmed(slots.getDeviceIndex(slot));
+        if (!isUnconfirmed) {
+            markConfirmed(slot);
         }
+        return isUnconfirmed;
     }
 
-    private void enqueueSlot(int slot) {
-        isDue[slot] = true;
-        PushQueues queues = shadows.isCurtailment(getDeviceIndex(slot)) ? curtailments : releases;
-        if (attemptCounts[slot] >= EARLY_ATTEMPT_COUNT || isSilent(slot)) {
-            queues.offlineRetries().addSlot(slot);
-        } else if (attemptCounts[slot] == NEW_COMMAND) {
-            queues.firsts().addSlot(slot);
-        } else {
-            queues.retries().addSlot(slot);
-        }
+    private void markConfirmed(int slot) {
+        confirmedSlots.addSlot(slot);
+        queues.setState(slot, PushState.IDLE);
+        records.setFlag(slot, SessionRecord.IS_PUSH_SAMPLED, false);
+    }
+
+    private boolean hasQueuedPushes(CommandKind kind) {
+        return hasSlots(kind.first())
+                || hasSlots(kind.repeated())
+                || hasSlots(kind.offline())
+                || kind.standby().hasTakeovers();
+    }
+
+    private int countQueuedPushes(CommandKind kind) {
+        return queues.getSlots(kind.first()).getSlotCount() + queues.getSlots(kind.repeated()).getSlotCount();
+    }
+
+    private boolean hasSlots(PushState queuedState) {
+        return !queues.getSlots(queuedState).isEmpty();
+    }
+
+    private CommandKind getKind(int slot) {
+        return shadows.isCurtailment(slots.getDeviceIndex(slot)) ? curtailments : releases;
+    }
+
+    private int getAttemptCount(int slot) {
+        return records.getInt(slot, SessionRecord.PUSH_ATTEMPT_COUNT);
     }
 
     /** A device may contact its standby half as often as its primary. */
@@ -346,23 +430,7 @@ final class PushScheduler {
                 > settings.silentSessionS() * (sessions.isPrimary(slot) ? 1 : 2);
     }
 
-    private boolean hasDirectLink(int slot) {
-        DeviceLink link = sessions.getLink(slot);
-        return link == null || link.isDirect();
-    }
-
     private boolean isUnconfirmed(int deviceIndex) {
         return observations.getConfirmedIndex(deviceIndex) < shadows.getCommandIndex(deviceIndex);
-    }
-
-    private int getDeviceIndex(int slot) {
-        return slots.getDeviceIndex(slot);
-    }
-
-    private void ensureCapacity(int slot) {
-        if (slot >= isDue.length) {
-            isDue = Arrays.copyOf(isDue, ShardLayout.computeCapacity(slot));
-            attemptCounts = Arrays.copyOf(attemptCounts, isDue.length);
-        }
     }
 }

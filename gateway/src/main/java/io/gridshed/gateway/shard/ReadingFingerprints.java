@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.ReadingCursor;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -13,13 +14,13 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 final class ReadingFingerprints {
     private final DeviceSlots slots;
-    private final int fingerprintField;
+    private final SlotRecords.Field fingerprintField;
     private final int countMask;
     private final ReadingCursor cursor = new ReadingCursor();
 
-    ReadingFingerprints(DeviceSlots slots, int maxReadingCount) {
+    ReadingFingerprints(DeviceSlots slots, SlotRecords.Field fingerprintField, int maxReadingCount) {
         this.slots = slots;
-        fingerprintField = slots.getRecords().addLongField();
+        this.fingerprintField = fingerprintField;
         countMask = 2 * Integer.highestOneBit(maxReadingCount) - 1;
     }
 
@@ -50,7 +51,7 @@ final class ReadingFingerprints {
     }
 
     void recordCommit(int deviceIndex, long fingerprint) {
-        slots.getRecords().setLong(slots.getSlot(deviceIndex), fingerprintField, fingerprint);
+        slots.getRecords().setField(slots.getSlot(deviceIndex), fingerprintField, fingerprint);
     }
 
     private static long mixHash(long hash, long value) {

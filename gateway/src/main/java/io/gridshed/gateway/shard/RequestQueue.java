@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.gridshed.protocol.message.Limits;
 import java.util.ArrayDeque;
 import org.jctools.queues.MessagePassingQueue;
@@ -21,16 +22,18 @@ final class RequestQueue {
 
     private final GatewayCounters counters;
     private final TaskQueue arrivals;
-    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final MessagePassingQueue.Consumer<Runnable> arrivalHandler = this::addTask;
+    private final ArrayDeque<MessageBatch> batches = new ArrayDeque<>();
+    private final BatchRunner runner;
 
-    /** The low 32 bits of the arrival time of each task. */
+    /** The low 32 bits of the arrival time of each batch. */
     private final IntDeque arrivalMillis = new IntDeque();
 
+    private int queuedCount;
     private long nowMillis;
     private boolean hasDroppedTask;
 
-    RequestQueue(GatewayCounters counters) {
+    RequestQueue(GatewayCounters counters, @Nullable DevicePrefetcher prefetcher) {
+        runner = new BatchRunner(this::removeNextBatch, prefetcher);
         this.counters = counters;
         arrivals = new TaskQueue(ARRIVAL_CAPACITY, counters);
     }
@@ -44,14 +47,25 @@ final class RequestQueue {
     void advanceTo(long newMillis) {
         nowMillis = newMillis;
         hasDroppedTask = false;
-        arrivals.drainTasks(arrivalHandler, ARRIVAL_CAPACITY);
-        while (getOldestDelayMillis() > MAX_DELAY_MILLIS) {
-            dropOldestTask();
+        for (int count = 0; count < ARRIVAL_CAPACITY; count++) {
+            MessageBatch batch = arrivals.pollBatch();
+            if (batch == null) {
+                break;
+            }
+            batches.addLast(batch);
+            arrivalMillis.addLast((int) nowMillis);
+            queuedCount += batch.getRemainingCount();
+        }
+        while (queuedCount > CAPACITY || getOldestDelayMillis() > MAX_DELAY_MILLIS) {
+            MessageBatch oldest = removeBatch(/* isNewest= */ false);
+            counters.addCount(GatewayCounter.MESSAGES_OVERFLOWED, oldest.getRemainingCount());
+            oldest.recycleBatch();
+            hasDroppedTask = true;
         }
     }
 
     int getTaskCount() {
-        return tasks.size();
+        return queuedCount + runner.getUnfinishedCount();
     }
 
     /** Returns whether the last {@link #advanceTo} dropped a request. */
@@ -65,39 +79,21 @@ final class RequestQueue {
 
     /** Runs at most {@code maxCount} tasks, and returns how many. */
     int runTasks(int maxCount) {
-        int taskCount = Math.min(tasks.size(), maxCount);
-        boolean isOverloaded = isOverloaded();
-        for (int index = 0; index < taskCount; index++) {
-            (isOverloaded ? removeNewestTask() : removeOldestTask()).run();
-        }
-        return taskCount;
-    }
-
-    private void addTask(Runnable task) {
-        if (tasks.size() == CAPACITY) {
-            dropOldestTask();
-        }
-        tasks.addLast(task);
-        arrivalMillis.addLast((int) nowMillis);
+        return runner.runMessages(maxCount);
     }
 
     private int getOldestDelayMillis() {
-        return tasks.isEmpty() ? 0 : (int) nowMillis - arrivalMillis.getFirst();
+        return batches.isEmpty() ? 0 : (int) nowMillis - arrivalMillis.getFirst();
     }
 
-    private void dropOldestTask() {
-        var _ = removeOldestTask();
-        hasDroppedTask = true;
-        counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
+    private @Nullable MessageBatch removeNextBatch() {
+        return batches.isEmpty() ? null : removeBatch(/* isNewest= */ isOverloaded());
     }
 
-    private Runnable removeOldestTask() {
-        arrivalMillis.removeFirst();
-        return tasks.removeFirst();
-    }
-
-    private Runnable removeNewestTask() {
-        arrivalMillis.removeLast();
-        return tasks.removeLast();
+    private MessageBatch removeBatch(boolean isNewest) {
+        var _ = isNewest ? arrivalMillis.removeLast() : arrivalMillis.removeFirst();
+        MessageBatch batch = isNewest ? batches.removeLast() : batches.removeFirst();
+        queuedCount -= batch.getRemainingCount();
+        return batch;
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.cellstate.OptOutReports;
 import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncRequestView;
@@ -13,11 +14,6 @@ final class SessionStates {
     private final DeviceRegistry registry;
     private @Nullable DeviceLink[] links = new DeviceLink[0];
     private final SlotRecords records;
-    private final int contactSecondsField;
-
-    /** The round-trip time in milliseconds, shifted left by one bit, with whether this node is the primary in the lowest bit. */
-    private final int syncField;
-
     private int sessionCount;
 
     private record OptOutReport(int keyGeneration, int counter, boolean isOptedOut) {}
@@ -27,8 +23,6 @@ final class SessionStates {
 
     SessionStates(DeviceRegistry registry, SlotRecords records) {
         this.records = records;
-        contactSecondsField = records.addIntField();
-        syncField = records.addIntField();
         this.registry = registry;
     }
 
@@ -39,31 +33,30 @@ final class SessionStates {
             sessionCount += links[slot] == null ? 1 : 0;
             links[slot] = link;
         }
-        records.setInt(
-                slot,
-                syncField,
-                Math.min(request.roundTripMillis(), Character.MAX_VALUE) << 1 | (request.isPrimary() ? 1 : 0));
+        records.setField(slot, SessionRecord.ROUND_TRIP_MILLIS, Math.min(request.roundTripMillis(), Character.MAX_VALUE));
+        records.setField(slot, SessionRecord.NODE_RANK, request.isPrimary() ? 0 : 1);
         recordContact(slot, nowMillis);
     }
 
     /** Records a sync, or an upload, which may replace a heartbeat. */
     void recordContact(int slot, long nowMillis) {
-        records.setInt(slot, contactSecondsField, (int) (nowMillis / 1000));
+        records.setField(slot, SessionRecord.CONTACT_SECONDS, nowMillis / 1000);
     }
 
     void recordOptOutState(int slot, int keyGeneration, StatusView status) {
-        OptOutReport known = optOutReports.get(slot);
+        OptOutReport known = findOptOutReport(slot);
         if (known == null
                 || Integer.compareUnsigned(keyGeneration, known.keyGeneration()) > 0
                 || (keyGeneration == known.keyGeneration()
                         && OptOutReports.isNewer(
                                 status.optOutCounter(), status.isOptedOut(), known.counter(), known.isOptedOut()))) {
+            records.setFlag(slot, SessionRecord.HAS_OPT_OUT_REPORT, true);
             optOutReports.put(slot, new OptOutReport(keyGeneration, status.optOutCounter(), status.isOptedOut()));
         }
     }
 
     void clearUncountedOptOut(int slot) {
-        OptOutReport known = optOutReports.get(slot);
+        OptOutReport known = findOptOutReport(slot);
         if (known != null && known.counter() <= 0) {
             optOutReports.remove(slot);
         }
@@ -71,7 +64,7 @@ final class SessionStates {
 
     /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
     boolean isOptedOut(int slot, int deviceIndex) {
-        OptOutReport known = optOutReports.get(slot);
+        OptOutReport known = findOptOutReport(slot);
         return known != null
                 && known.isOptedOut()
                 && Integer.compareUnsigned(known.counter(), registry.getOptOutCounter(deviceIndex)) >= 0
@@ -81,25 +74,29 @@ final class SessionStates {
     /** Returns the link of the device's last sync, or null if it has none. */
     @Nullable
     DeviceLink getLink(int slot) {
-        return slot < links.length ? links[slot] : null;
+        return slot >= 0 && slot < links.length ? links[slot] : null;
     }
 
     boolean isPrimary(int slot) {
-        return (records.getInt(slot, syncField) & 1) != 0;
+        return records.getInt(slot, SessionRecord.NODE_RANK) == 0;
     }
 
     /** Returns the round-trip time that the device measured, or 0 if it has none. */
     int getRoundTripMillis(int slot) {
-        return records.getInt(slot, syncField) >>> 1;
+        return records.getInt(slot, SessionRecord.ROUND_TRIP_MILLIS);
     }
 
     int getSecondsSinceContact(int slot, long nowMillis) {
-        return (int) (nowMillis / 1000) - records.getInt(slot, contactSecondsField);
+        return (int) (nowMillis / 1000) - records.getInt(slot, SessionRecord.CONTACT_SECONDS);
     }
 
     /** Returns the number of devices that have synced. */
     int getSessionCount() {
         return sessionCount;
+    }
+
+    private @Nullable OptOutReport findOptOutReport(int slot) {
+        return records.isSet(slot, SessionRecord.HAS_OPT_OUT_REPORT) ? optOutReports.get(slot) : null;
     }
 
     private void ensureCapacity(int slot) {

@@ -40,10 +40,6 @@ public final class ShardLayout {
         return slotsByShard[getShardIndex(deviceIndex)].findSlot(toKey(deviceIndex));
     }
 
-    int getSlotCount(int shardIndex) {
-        return slotsByShard[shardIndex].getSlotCount();
-    }
-
     public int getDeviceIndex(int shardIndex, int slot) {
         return toDeviceIndex(shardIndex, slotsByShard[shardIndex].getKey(slot));
     }

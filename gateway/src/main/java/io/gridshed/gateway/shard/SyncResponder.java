@@ -58,6 +58,7 @@ final class SyncResponder {
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
     private final SessionStates sessions;
+    private final DevicePrefetcher prefetcher;
     private final PushScheduler pushes;
 
     private final ShadowCursor state;
@@ -67,10 +68,14 @@ final class SyncResponder {
     /** Ordered by barrier number. */
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
 
+    private final IntDeque pendingDevices = new IntDeque();
+
     /** One barrier frees the replies of 150 ms, which sent at once would overflow the network interface's queue. */
     private final TokenBucket replyTokens = new TokenBucket();
 
     private long refillMillis;
+    private long passNanos;
+    private long defaultDeadlineNanos;
     private boolean wasBatchFull;
     private int returnedDeviceCount;
     private int pendingReplayCount;
@@ -82,8 +87,7 @@ final class SyncResponder {
             CellState regionState,
             NodeLists nodeLists,
             Grants grants,
-            DeviceSlots slots,
-            SessionStates sessions,
+            PushScheduler.Tables tables,
             PushScheduler pushes) {
         this.clock = clock;
         this.barriers = barriers;
@@ -93,8 +97,9 @@ final class SyncResponder {
         shadows = regionState.getShadows();
         this.nodeLists = nodeLists;
         this.grants = grants;
-        this.slots = slots;
-        this.sessions = sessions;
+        slots = tables.slots();
+        sessions = tables.sessions();
+        prefetcher = tables.prefetcher();
         this.pushes = pushes;
         state = shadows.createCursor();
     }
@@ -122,7 +127,7 @@ final class SyncResponder {
             boolean isReplay) {
         if (isKeepalive(deviceIndex, request)) {
             if (!request.isHeartbeat()) {
-                responder.sendReply(SyncPayloads.KEEPALIVE_ACK, clock.getDefaultWriteDeadlineNanos());
+                responder.sendReply(SyncPayloads.KEEPALIVE_ACK, defaultDeadlineNanos);
             } else {
                 responder.skipReply();
             }
@@ -140,10 +145,12 @@ final class SyncResponder {
         }
     }
 
-    /** Answers one batch of the syncs whose barrier has completed or timed out. Returns whether there was any. */
+    /** Answers one batch of the syncs whose barrier has completed or timed out. Returns whether there was any. Each pass calls it before it adds requests. */
     boolean sendReplies(long nowMillis) {
         replyTokens.refillTokens(nowMillis - refillMillis, grants.budget().getReplyRatePerMillisecond(), wasBatchFull);
         refillMillis = nowMillis;
+        passNanos = clock.getMonotonicNanos();
+        defaultDeadlineNanos = clock.getDefaultWriteDeadlineNanos();
         if (pendingSyncs.isEmpty()) {
             return false;
         }
@@ -153,7 +160,11 @@ final class SyncResponder {
         boolean isClockValid = clock.isRegionTimeValid();
         long regionTimeMillis = clock.getRegionTimeMillis();
         int handledCount = 0;
-        int allowedCount = Math.min(Worker.BATCH_SIZE, replyTokens.getTokenCount());
+        int allowedCount = Math.min(
+                Math.min(Worker.BATCH_SIZE, replyTokens.getTokenCount()), grants.budget().computeSocketFreeCount());
+        if (pendingSyncs.getFirst().barrierNumber <= barrier.number()) {
+            prefetchDevices(allowedCount);
+        }
         for (; handledCount < allowedCount && !pendingSyncs.isEmpty(); handledCount++) {
             PendingSync sync = pendingSyncs.getFirst();
             boolean hasBarrier = isClockValid && sync.barrierNumber <= barrier.number();
@@ -162,6 +173,7 @@ final class SyncResponder {
                 break;
             }
             pendingSyncs.removeFirst();
+            pendingDevices.removeFirst();
             pendingReplayCount -= sync.isReplay ? 1 : 0;
             if (hasBarrier && trySendReply(sync, barrier, isSendWindowOpen, regionTimeMillis, nowMillis)) {
                 pendingSyncPool.returnObject(sync);
@@ -180,6 +192,19 @@ final class SyncResponder {
         return handledCount > 0;
     }
 
+    /** The devices have left the processor's cache while they waited for their barrier. */
+    private void prefetchDevices(int maxCount) {
+        for (int index = 0; index < Math.min(maxCount, pendingSyncs.size()); index++) {
+            prefetcher.addDevice(pendingDevices.getFromEnd(pendingSyncs.size() - 1 - index));
+        }
+        prefetcher.prefetchDevices();
+    }
+
+    /** Returns whether the last {@link #sendReplies} may have left replies that wait only for their rate. */
+    boolean isPaced() {
+        return wasBatchFull;
+    }
+
     /**
      * Returns whether the node has nothing to tell the sender of a heartbeat or of a standby's sync. A node without a
      * recent barrier may be cut off, so it takes the long path, on which the device learns that it needs another node.
@@ -192,7 +217,7 @@ final class SyncResponder {
             return false;
         }
         StatusView status = request.status();
-        boolean hasRecentBarrier = barriers.getNewestCompleted().isRecentAt(clock.getMonotonicNanos());
+        boolean hasRecentBarrier = barriers.getNewestCompleted().isRecentAt(passNanos);
         boolean isCurrent = status.getAppliedIndex() == shadows.getIndex(deviceIndex)
                 && status.getAppliedEpoch() == shadows.getEpoch(deviceIndex);
         // A reply would duplicate the push, and the device would confirm it with a further exchange.
@@ -246,7 +271,7 @@ final class SyncResponder {
                 sync.storedCount,
                 state.startByMillis());
         sync.responder.sendReply(
-                reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : clock.getDefaultWriteDeadlineNanos());
+                reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : defaultDeadlineNanos);
         if (!sync.isReplay && status.isBehind(state)) {
             pushes.handleReplySent(slot);
         }
@@ -324,6 +349,7 @@ final class SyncResponder {
     private void awaitNextBarrier(PendingSync sync) {
         sync.barrierNumber = barriers.getNextNumber();
         pendingSyncs.addLast(sync);
+        pendingDevices.addLast(sync.deviceIndex);
         pendingReplayCount += sync.isReplay ? 1 : 0;
     }
 

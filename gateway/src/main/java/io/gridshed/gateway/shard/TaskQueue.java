@@ -1,34 +1,71 @@
 package io.gridshed.gateway.shard;
 
-import org.jctools.queues.MessagePassingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jctools.queues.MpscArrayQueue;
+import org.jspecify.annotations.Nullable;
 
-/** Received messages that wait for a worker. A full queue drops the new message, which its device sends again. */
+/** Received messages that wait for a worker. A full queue drops the new ones, which their devices send again. */
 public final class TaskQueue {
-    private final MpscArrayQueue<Runnable> tasks;
+    private final MpscArrayQueue<MessageBatch> batches;
+    private final AtomicInteger messageCount = new AtomicInteger();
+    private final int capacity;
     private final GatewayCounters counters;
 
+    /** @param capacity in messages */
     TaskQueue(int capacity, GatewayCounters counters) {
-        tasks = new MpscArrayQueue<>(capacity);
+        batches = new MpscArrayQueue<>(capacity);
+        this.capacity = capacity;
         this.counters = counters;
     }
 
     /** Queues {@code task} for the worker's thread, or returns false. Any thread may call this. */
     public boolean submitTask(Runnable task) {
-        boolean isQueued = tasks.offer(task);
+        return submitBatch(new SingleTask(task));
+    }
+
+    /** The same for a batch that is not empty. After false, the batch still belongs to the caller. */
+    public boolean submitBatch(MessageBatch batch) {
+        int count = batch.getRemainingCount();
+        boolean isQueued = messageCount.addAndGet(count) <= capacity && batches.offer(batch);
         if (!isQueued) {
-            counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
+            messageCount.addAndGet(-count);
+            counters.addCount(GatewayCounter.MESSAGES_OVERFLOWED, count);
         }
         return isQueued;
     }
 
-    /** Runs one batch of tasks, and returns whether there was any. */
-    boolean runTasks() {
-        return drainTasks(Runnable::run, Worker.BATCH_SIZE) > 0;
+    /** Removes the oldest batch. Only the worker's thread calls this. */
+    @Nullable
+    MessageBatch pollBatch() {
+        MessageBatch batch = batches.relaxedPoll();
+        if (batch != null) {
+            messageCount.addAndGet(-batch.getRemainingCount());
+        }
+        return batch;
     }
 
-    /** Passes up to {@code maxCount} tasks to {@code consumer}, and returns their number. */
-    int drainTasks(MessagePassingQueue.Consumer<Runnable> consumer, int maxCount) {
-        return tasks.drain(consumer, maxCount);
+    private static final class SingleTask implements MessageBatch {
+        private final Runnable task;
+        private int remainingCount = 1;
+
+        SingleTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public int getRemainingCount() {
+            return remainingCount;
+        }
+
+        @Override
+        public int getDeviceIndex(int offset) {
+            return -1;
+        }
+
+        @Override
+        public void handleNextMessage() {
+            remainingCount = 0;
+            task.run();
+        }
     }
 }

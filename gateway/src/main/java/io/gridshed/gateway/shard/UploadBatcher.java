@@ -104,11 +104,10 @@ final class UploadBatcher {
         this.credits = credits;
         this.sink = sink;
         this.priority = priority;
-        fingerprints = new ReadingFingerprints(
-                slots,
-                priority == ReadingSink.Priority.BACKLOG
-                        ? ReadingChunk.MAX_READING_COUNT
-                        : UploadCredit.MAX_CURRENT_READING_COUNT);
+        fingerprints = priority == ReadingSink.Priority.BACKLOG
+                ? new ReadingFingerprints(slots, BacklogWorker.READING_FINGERPRINT, ReadingChunk.MAX_READING_COUNT)
+                : new ReadingFingerprints(
+                        slots, SessionRecord.READING_FINGERPRINT, UploadCredit.MAX_CURRENT_READING_COUNT);
     }
 
     ReadingFingerprints getFingerprints() {

@@ -25,12 +25,13 @@ final class WeightedRoundRobin {
         int emptyTurnCount = 0;
         while (totalCount < maxCount && emptyTurnCount < classes.size()) {
             TrafficClass current = classes.get(turnIndex);
-            int allowedCount = Math.min(current.weight() - turnCount, maxCount - totalCount);
+            boolean isAlone = emptyTurnCount == classes.size() - 1;
+            int allowedCount = Math.min(isAlone ? maxCount : current.weight() - turnCount, maxCount - totalCount);
             int handledCount = current.handler().applyAsInt(allowedCount);
             totalCount += handledCount;
             turnCount += handledCount;
             emptyTurnCount = handledCount == 0 ? emptyTurnCount + 1 : 0;
-            if (handledCount < allowedCount || turnCount == current.weight()) {
+            if (handledCount < allowedCount || turnCount >= current.weight()) {
                 turnIndex = (turnIndex + 1) % classes.size();
                 turnCount = 0;
             }

@@ -13,10 +13,15 @@ public interface Worker {
     boolean runOnce();
 
     /**
-     * Returns whether the driver should read only {@link #BATCH_SIZE} datagrams before the next call. The worker would
+     * Returns whether the driver should read only {@link #BATCH_SIZE} requests before the next call. The worker would
      * drop the others, and the kernel drops them for less.
      */
     default boolean isSaturated() {
+        return false;
+    }
+
+    /** Returns whether datagrams wait only for their rate. The driver then calls again soon, so that they leave in small bursts. */
+    default boolean isPaced() {
         return false;
     }
 }

@@ -6,12 +6,12 @@ import java.util.stream.IntStream;
 
 /** The workers of one port, among which {@code layout} divides the devices. Thread-safe. */
 public record WorkerGroup<T extends Worker>(ShardLayout layout, List<T> workers) {
-    static <T extends Worker> WorkerGroup<T> createGroup(ShardLayout layout, Function<DeviceSlots, T> workerFactory) {
+    static <T extends Worker> WorkerGroup<T> createGroup(ShardLayout layout, int recordWordCount, Function<DeviceSlots, T> workerFactory) {
 
         return new WorkerGroup<>(
                 layout,
                 IntStream.range(0, layout.shardCount())
-                        .mapToObj(index -> workerFactory.apply(new DeviceSlots(layout, index)))
+                        .mapToObj(index -> workerFactory.apply(new DeviceSlots(layout, index, recordWordCount)))
                         .toList());
     }
 

@@ -20,6 +20,14 @@ public interface BatchSocket extends DatagramOutput, AutoCloseable {
     int receiveDatagrams(DatagramInput input);
 
     /**
+     * The same for CoAP responses, if they have a queue of their own, which a flood of requests then cannot fill. Otherwise it is
+     * {@link #receiveDatagrams}. A reader must call both.
+     */
+    default int receiveResponses(DatagramInput input) {
+        return receiveDatagrams(input);
+    }
+
+    /**
      * Sends {@code array[0..length)} as datagrams of {@code segmentLength} bytes, of which the last may be shorter. On
      * Linux they pass the network stack as one packet ({@code UDP_SEGMENT}).
      */

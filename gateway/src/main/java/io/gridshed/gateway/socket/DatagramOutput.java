@@ -10,4 +10,9 @@ public interface DatagramOutput {
      * @param writeDeadlineNanos the monotonic time from which the datagram must not be written to the socket
      */
     void sendDatagram(byte[] array, int length, PeerAddress destination, long writeDeadlineNanos);
+
+    /** Returns about how many short datagrams wait in the kernel for the network interface, or 0 if that is unknown. */
+    default int getQueuedCount() {
+        return 0;
+    }
 }

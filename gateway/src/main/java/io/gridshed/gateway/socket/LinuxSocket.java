@@ -1,5 +1,7 @@
 package io.gridshed.gateway.socket;
 
+import java.lang.ref.Reference;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.gateway.socket.NativeBuffer.AF_INET;
 import static io.gridshed.gateway.socket.NativeBuffer.AF_INET6;
@@ -22,9 +24,14 @@ final class LinuxSocket extends AbstractBatchSocket {
     private static final int SO_SNDBUF = 7;
     private static final int SO_RCVBUF = 8;
     private static final int SO_REUSEPORT = 15;
+    private static final int SO_ATTACH_REUSEPORT_CBPF = 51;
     private static final int IPV6_V6ONLY = 26;
     private static final int IPV6_RECVPKTINFO = 49;
+    private static final int SIOCOUTQ = 0x5411;
     private static final int CLOSED_DESCRIPTOR = -1;
+
+    /** What the kernel charges to a socket for one short datagram. */
+    private static final int BYTES_PER_QUEUED_DATAGRAM = 832;
 
     private final SystemCalls system = new SystemCalls();
     private final int family;
@@ -38,6 +45,7 @@ final class LinuxSocket extends AbstractBatchSocket {
     private final long[] pendingDeadlineNanos = new long[BATCH_SIZE];
     private final int[] pendingSegmentCounts = new int[BATCH_SIZE];
     private int descriptor;
+    private @Nullable LinuxSocket responseSocket;
     private int pendingCount;
     private int pendingBytes;
 
@@ -84,13 +92,46 @@ final class LinuxSocket extends AbstractBatchSocket {
         return socket;
     }
 
+    /**
+     * Gives each of {@code sockets}, which share a port, a second socket that receives only CoAP responses. A kernel that refuses
+     * the filter divides all datagrams among all sockets, which loses only the priority.
+     *
+     * @param sockets in the order of their binding
+     */
+    static void separateResponses(
+            List<LinuxSocket> sockets, InetSocketAddress address, @Nullable LocalAddressTable localAddresses)
+            throws IOException {
+        for (LinuxSocket socket : sockets) {
+            socket.responseSocket =
+                    bindSocket(socket.family, address, /* isPortShared= */ true, localAddresses, socket.nanoClock);
+        }
+        LinuxSocket first = sockets.getFirst();
+        NativeBuffer filter = ResponseFilter.createProgram(sockets.size());
+        try {
+        var _ = first.system.callFunction(
+                Function.SETSOCKOPT,
+                first.descriptor,
+                SOL_SOCKET,
+                SO_ATTACH_REUSEPORT_CBPF,
+                filter.getPointer(0),
+                ResponseFilter.HEADER_SIZE);
+        } finally {
+            Reference.reachabilityFence(filter);
+        }
+    }
+
+    @Override
+    public int receiveResponses(DatagramInput input) {
+        return (responseSocket == null ? this : responseSocket).receiveDatagrams(input);
+    }
+
     @Override
     public int receiveDatagrams(DatagramInput input) {
         checkState(descriptor != CLOSED_DESCRIPTOR, "The socket of UDP port=%s is closed", localPort);
         // An open, unconnected socket fails only with EAGAIN, EINTR or ENOMEM, which all mean that the caller polls
         // again.
         int count =
-                SystemCalls.transferMessages(Function.RECVMMSG, descriptor, received.getHeaderPointer(0), BATCH_SIZE);
+                SystemCalls.callWithoutErrno(Function.RECVMMSG, descriptor, received.getHeaderPointer(0), BATCH_SIZE);
         for (int index = 0; index < count; index++) {
             input.receiveDatagram(receivedPayload, received.readMessage(index, receivedPayload, sender), sender);
         }
@@ -132,11 +173,21 @@ final class LinuxSocket extends AbstractBatchSocket {
         pendingBytes = 0;
     }
 
+    @Override
+    public int getQueuedCount() {
+        intArguments.hostOrder.putInt(0, 0);
+        var _ = SystemCalls.callWithoutErrno(Function.IOCTL, descriptor, SIOCOUTQ, intArguments.getPointer(0));
+        return pendingCount + intArguments.hostOrder.getInt(0) / BYTES_PER_QUEUED_DATAGRAM;
+    }
+
     /** The process reuses the descriptor's number, so no later call may name it. */
     @Override
     public void close() {
         var _ = system.callFunction(Function.CLOSE, descriptor, 0, 0, 0, 0);
         descriptor = CLOSED_DESCRIPTOR;
+        if (responseSocket != null) {
+            responseSocket.close();
+        }
     }
 
     /**
@@ -150,7 +201,7 @@ final class LinuxSocket extends AbstractBatchSocket {
             count++;
         }
         long headers = pending.getHeaderPointer(startIndex);
-        return count == 0 ? 0 : SystemCalls.transferMessages(Function.SENDMMSG, descriptor, headers, count);
+        return count == 0 ? 0 : SystemCalls.callWithoutErrno(Function.SENDMMSG, descriptor, headers, count);
     }
 
     private static boolean hasIpv6() {

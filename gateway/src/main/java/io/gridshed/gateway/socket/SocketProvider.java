@@ -39,6 +39,17 @@ public enum SocketProvider {
      */
     public List<BatchSocket> bindSockets(
             InetSocketAddress address, String publicHost, int socketCount, LongSupplier nanoClock) throws IOException {
+        return bindSockets(address, publicHost, socketCount, nanoClock, /* separatesResponses= */ false);
+    }
+
+    /** @param separatesResponses whether {@link BatchSocket#receiveResponses} is to have its own queue, as far as possible */
+    public List<BatchSocket> bindSockets(
+            InetSocketAddress address,
+            String publicHost,
+            int socketCount,
+            LongSupplier nanoClock,
+            boolean separatesResponses)
+            throws IOException {
         List<BatchSocket> sockets = new ArrayList<>();
         try {
             var localAddresses = address.getAddress().isAnyLocalAddress() ? new LocalAddressTable() : null;
@@ -47,9 +58,15 @@ public enum SocketProvider {
             while (sockets.size() < socketCount) {
                 sockets.add(
                         this == LINUX
-                                ? LinuxSocket.bindSocket(address, socketCount > 1, localAddresses, nanoClock)
+                                ? LinuxSocket.bindSocket(address, socketCount > 1 || separatesResponses, localAddresses, nanoClock)
                                 : PortableSocket.bindSocket(
                                         hosts, address.getPort(), socketCount * hosts.size() > 1, nanoClock));
+            }
+            if (this == LINUX && separatesResponses) {
+                LinuxSocket.separateResponses(
+                        sockets.stream().map(LinuxSocket.class::cast).toList(),
+                        new InetSocketAddress(address.getAddress(), sockets.getFirst().getLocalPort()),
+                        localAddresses);
             }
             return sockets;
         } catch (IOException e) {

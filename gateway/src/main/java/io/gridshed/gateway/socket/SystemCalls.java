@@ -27,6 +27,7 @@ final class SystemCalls {
         GETSOCKNAME,
         RECVMMSG,
         SENDMMSG,
+        IOCTL,
         CLOSE;
 
         @SuppressWarnings("ImmutableEnumChecker") // A segment of length 0 is only an address.
@@ -63,13 +64,13 @@ final class SystemCalls {
     }
 
     /**
-     * Calls {@code recvmmsg} or {@code sendmmsg}, and returns the number of messages, or 0 on failure. It does not keep
+     * Calls {@code recvmmsg}, {@code sendmmsg} or {@code ioctl}, and returns its result, or 0 on failure. It does not keep
      * {@code errno}, for which the JDK allocates at each call until C2 has compiled the caller.
      */
-    static int transferMessages(Function function, int descriptor, long headerPointer, int maxCount) {
+    static int callWithoutErrno(Function function, int descriptor, long second, long third) {
         try {
-            return Math.max(0, (int) DOWNCALL_WITHOUT_ERRNO.invokeExact(
-                    function.symbol, (long) descriptor, headerPointer, (long) maxCount, 0L, 0L));
+            return Math.max(
+                    0, (int) DOWNCALL_WITHOUT_ERRNO.invokeExact(function.symbol, (long) descriptor, second, third, 0L, 0L));
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call function=" + function.getSymbolName(), e);
         }

@@ -66,6 +66,7 @@ public final class StartupListener implements AutoCloseable {
             boolean isDrained = true;
             for (BatchSocket socket : ports.deviceSockets()) {
                 isDrained &= socket.receiveDatagrams(input) < BatchSocket.BATCH_SIZE;
+                isDrained &= socket.receiveResponses(input) < BatchSocket.BATCH_SIZE;
             }
             if (isDrained) {
                 LockSupport.parkNanos(POLL_INTERVAL_NANOS);

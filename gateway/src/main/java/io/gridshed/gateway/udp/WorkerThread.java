@@ -26,9 +26,12 @@ final class WorkerThread implements AutoCloseable {
     /** A thread reads more than it processes per pass, so that a burst waits in the queues and not in the socket. */
     private static final int MAX_READS_PER_PASS = 4;
 
+    private static final long MAX_PACED_SLEEP_NANOS = 2_000_000;
+
     private final Worker worker;
     private final BatchSocket socket;
     private final DatagramInput input;
+    private final DatagramInput guardedInput;
     private final PollSchedule schedule;
     private final GatewayCounters counters;
     private final Thread thread;
@@ -50,7 +53,8 @@ final class WorkerThread implements AutoCloseable {
         this.socket = socket;
         this.schedule = schedule;
         this.counters = counters;
-        this.input = (array, length, sender) -> {
+        this.input = input;
+        guardedInput = (array, length, sender) -> {
             if (length > Coap.MAX_DATAGRAM_LENGTH) {
                 counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             } else {
@@ -96,7 +100,9 @@ final class WorkerThread implements AutoCloseable {
     }
 
     private void runPass() {
-        boolean isSocketDrained = readSocket();
+        boolean isSocketDrained = readSocket(/* isResponseQueue= */ true, MAX_READS_PER_PASS);
+        isSocketDrained &= readSocket(/* isResponseQueue= */ false, worker.isSaturated() ? 1 : MAX_READS_PER_PASS);
+        input.flushDatagrams();
         boolean hasWork = runWorker();
         flushSocket();
         if (hasCommandChange) {
@@ -104,7 +110,8 @@ final class WorkerThread implements AutoCloseable {
             schedule.recordCommandChange(System.nanoTime());
         }
         if (isSocketDrained && !hasWork) {
-            LockSupport.parkNanos(schedule.computeSleepNanos(System.nanoTime(), receivedCount + countedSentCount));
+            long sleepNanos = schedule.computeSleepNanos(System.nanoTime(), receivedCount + countedSentCount);
+            LockSupport.parkNanos(worker.isPaced() ? Math.min(sleepNanos, MAX_PACED_SLEEP_NANOS) : sleepNanos);
         }
     }
 
@@ -126,10 +133,9 @@ final class WorkerThread implements AutoCloseable {
     }
 
     /** Returns whether the socket is empty. */
-    private boolean readSocket() {
-        int maxReadCount = worker.isSaturated() ? 1 : MAX_READS_PER_PASS;
+    private boolean readSocket(boolean isResponseQueue, int maxReadCount) {
         for (int readCount = 0; readCount < maxReadCount; readCount++) {
-            int count = socket.receiveDatagrams(input);
+            int count = isResponseQueue ? socket.receiveResponses(guardedInput) : socket.receiveDatagrams(guardedInput);
             receivedCount += count;
             counters.addCount(GatewayCounter.DATAGRAMS_RECEIVED, count);
             if (count < BatchSocket.BATCH_SIZE) {

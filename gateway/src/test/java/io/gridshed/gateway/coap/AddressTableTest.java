@@ -1,8 +1,9 @@
 package io.gridshed.gateway.coap;
 
+import io.gridshed.gateway.shard.SessionRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.gateway.shard.SlotRecords;
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,7 +13,7 @@ class AddressTableTest {
     private static final PeerAddress IPV6 = createAddress("2001:db8::ff:1", 65_535, PeerAddress.MAX_LOCAL_INDEX);
     private static final PeerAddress IPV4 = createAddress("203.0.113.200", 129, 3);
 
-    private final AddressTable table = new AddressTable(new SlotRecords());
+    private final AddressTable table = new AddressTable(new SlotRecords(SessionRecord.ADDRESS.wordIndex() + 1), SessionRecord.ADDRESS);
 
     @Test
     void keepsAddressesOfBothFamiliesWithTheirLocalIndexWhileGrowing() {

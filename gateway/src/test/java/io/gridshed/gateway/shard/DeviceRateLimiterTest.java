@@ -1,5 +1,6 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.protocol.session.SlotRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -8,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DeviceRateLimiterTest {
     private final DeviceRateLimiter limiter =
-            new DeviceRateLimiter(GatewaySettings.DEFAULTS, new GatewayCounters(), new SlotRecords());
+            new DeviceRateLimiter(GatewaySettings.DEFAULTS, new GatewayCounters(), new SlotRecords(SessionRecord.WORD_COUNT), SessionRecord.REQUEST_REFILL_MILLIS);
 
     @ParameterizedTest
     @ValueSource(longs = {0, Integer.MAX_VALUE - 100L, (1L << 32) - 700, 1L << 40})

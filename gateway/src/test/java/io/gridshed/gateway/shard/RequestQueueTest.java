@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestQueueTest {
     private final GatewayCounters counters = new GatewayCounters();
-    private final RequestQueue queue = new RequestQueue(counters);
+    private final RequestQueue queue = new RequestQueue(counters, /* prefetcher= */ null);
     private final List<Integer> executedNumbers = new ArrayList<>();
 
     @Test

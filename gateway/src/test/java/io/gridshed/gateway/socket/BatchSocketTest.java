@@ -1,5 +1,6 @@
 package io.gridshed.gateway.socket;
 
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -34,6 +35,32 @@ class BatchSocketTest {
 
     static Stream<SocketProvider> listProviders() {
         return Stream.of(SocketProvider.getDefault(), SocketProvider.PORTABLE).distinct();
+    }
+
+    @Test
+    @EnabledOnOs(
+            value = OS.LINUX,
+            architectures = {"amd64", "aarch64"},
+            disabledReason = "The portable socket has one queue")
+    void receivesResponsesApartFromRequests() throws IOException {
+        List<BatchSocket> sockets = SocketProvider.LINUX.bindSockets(
+                WILDCARD, "127.0.0.1", 1, () -> nowNanos, /* separatesResponses= */ true);
+        try (BatchSocket socket = sockets.getFirst();
+                DatagramSocket peer = openPeer("127.0.0.1")) {
+            List<String> requests = List.of("58020001", "58", "583f0002");
+            for (String payload : Iterables.concat(List.of("57440003"), requests, List.of("57a10004"))) {
+                sendFromPeer(peer, payload, "127.0.0.1", socket);
+            }
+            List<String> responses = new ArrayList<>();
+
+            await().until(() -> {
+                socket.receiveResponses((array, length, _) -> responses.add(HexFormat.of().formatHex(array, 0, length)));
+                return responses.size() >= 2;
+            });
+
+            assertThat(responses).containsExactly("57440003", "57a10004");
+            assertThat(receiveDatagrams(socket, 3)).map(Datagram::hexPayload).isEqualTo(requests);
+        }
     }
 
     @ParameterizedTest

@@ -7,11 +7,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's sessions, at 72 bytes each in pages that are allocated on first use. The owner addresses them by slot: a
+ * A node's sessions, in the first {@link #WORD_COUNT} words of its records. The owner addresses them by slot: a
  * dense number that stays bound to one device index for the life of the process. A negative slot has no
  * session and server nonce 0. Not thread-safe.
  */
 public final class SessionTable {
+    public static final int WORD_COUNT = 9;
+
     private static final int SENDER_KEY_HIGH = 0;
     private static final int SENDER_KEY_LOW = 1;
     private static final int RECIPIENT_KEY_HIGH = 2;
@@ -26,20 +28,25 @@ public final class SessionTable {
 
     private static final int REQUEST_WINDOW = 7;
     private static final int CONFIRMATION_WINDOW = 8;
-    private static final int WORD_COUNT = 9;
 
     private static final int COUNTER_BITS = SessionFormat.TOKEN_COUNTER_BITS;
     private static final int COUNTER_MASK = SessionFormat.TOKEN_COUNTER_MASK;
-    private static final int PAGE_SHIFT = 12;
-    private static final int PAGE_MASK = (1 << PAGE_SHIFT) - 1;
-    private static final long[] EMPTY_PAGE = new long[WORD_COUNT << PAGE_SHIFT];
 
     private final LoadedContext loadedContext = new LoadedContext();
-    private long[] @Nullable [] pages = new long[0][];
+    private final SlotRecords records;
     private int sessionCount;
 
+    public SessionTable() {
+        this(new SlotRecords(WORD_COUNT));
+    }
+
+    /** @param records the owner may use their further words */
+    public SessionTable(SlotRecords records) {
+        this.records = records;
+    }
+
     public boolean hasSession(int slot) {
-        return (getWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV) & COUNTER_MASK) != 0;
+        return (records.getWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV) & COUNTER_MASK) != 0;
     }
 
     public int getSessionCount() {
@@ -49,91 +56,66 @@ public final class SessionTable {
     /** Ends the session, if any. Call it when the device's key is revoked. The device then repeats the handshake. */
     public void closeSession(int slot) {
         if (hasSession(slot)) {
-            int offset = getOffset(slot);
-            Arrays.fill(getPage(slot), offset, offset + SENDER_ID_AND_SERVER_NONCE, 0);
+            for (int word = 0; word < SENDER_ID_AND_SERVER_NONCE; word++) {
+                records.setWord(slot, word, 0);
+            }
             sessionCount--;
         }
     }
 
     /** Returns the server nonce of the present or last session, or 0. */
     public int getServerNonce(int slot) {
-        return (int) getWord(slot, SENDER_ID_AND_SERVER_NONCE) & COUNTER_MASK;
+        return (int) records.getWord(slot, SENDER_ID_AND_SERVER_NONCE) & COUNTER_MASK;
     }
 
     void installSession(int slot, int serverNonce, ContextView context) {
         closeSession(slot);
-        int pageIndex = slot >>> PAGE_SHIFT;
-        if (pageIndex >= pages.length) {
-            pages = Arrays.copyOf(pages, pageIndex + 1);
-        }
-        if (pages[pageIndex] == null) {
-            pages[pageIndex] = new long[EMPTY_PAGE.length];
-        }
-        setWord(slot, SENDER_KEY_HIGH, context.senderKeyHigh());
-        setWord(slot, SENDER_KEY_LOW, context.senderKeyLow());
-        setWord(slot, RECIPIENT_KEY_HIGH, context.recipientKeyHigh());
-        setWord(slot, RECIPIENT_KEY_LOW, context.recipientKeyLow());
-        setWord(slot, COMMON_IV_HIGH, context.commonIvHigh());
-        setWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV, context.commonIvLow() << COUNTER_BITS | 1);
-        setWord(slot, SENDER_ID_AND_SERVER_NONCE, OscoreId.getValue(context.senderId()) << COUNTER_BITS | serverNonce);
-        setWord(slot, REQUEST_WINDOW, ReplayWindow.EMPTY);
-        setWord(slot, CONFIRMATION_WINDOW, ReplayWindow.EMPTY);
+        records.setWord(slot, SENDER_KEY_HIGH, context.senderKeyHigh());
+        records.setWord(slot, SENDER_KEY_LOW, context.senderKeyLow());
+        records.setWord(slot, RECIPIENT_KEY_HIGH, context.recipientKeyHigh());
+        records.setWord(slot, RECIPIENT_KEY_LOW, context.recipientKeyLow());
+        records.setWord(slot, COMMON_IV_HIGH, context.commonIvHigh());
+        records.setWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV, context.commonIvLow() << COUNTER_BITS | 1);
+        records.setWord(slot, SENDER_ID_AND_SERVER_NONCE, OscoreId.getValue(context.senderId()) << COUNTER_BITS | serverNonce);
+        records.setWord(slot, REQUEST_WINDOW, ReplayWindow.EMPTY);
+        records.setWord(slot, CONFIRMATION_WINDOW, ReplayWindow.EMPTY);
         sessionCount++;
     }
 
     /** The result is valid until the next call. */
     ContextView loadContext(int slot, int deviceIndex) {
-        System.arraycopy(getPage(slot), getOffset(slot), loadedContext.words, 0, loadedContext.words.length);
+        records.copyWords(slot, loadedContext.words);
         loadedContext.deviceIndex = deviceIndex;
         return loadedContext;
     }
 
     /** Returns an unused Partial IV. Taking the last one closes the session, so load the context first. */
     int takePartialIv(int slot) {
-        long word = getWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV);
+        long word = records.getWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV);
         int partialIv = (int) word & COUNTER_MASK;
         if (partialIv == COUNTER_MASK) {
             closeSession(slot);
         } else {
-            setWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV, word + 1);
+            records.setWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV, word + 1);
         }
         return partialIv;
     }
 
     long getRequestWindow(int slot) {
-        return getWord(slot, REQUEST_WINDOW);
+        return records.getWord(slot, REQUEST_WINDOW);
     }
 
     void setRequestWindow(int slot, long window) {
-        setWord(slot, REQUEST_WINDOW, window);
+        records.setWord(slot, REQUEST_WINDOW, window);
     }
 
     /** Returns the window over the Partial IVs of the pushes that have been answered. */
     long getConfirmationWindow(int slot) {
-        return getWord(slot, CONFIRMATION_WINDOW);
+        return records.getWord(slot, CONFIRMATION_WINDOW);
     }
 
     void setConfirmationWindow(int slot, long window) {
-        setWord(slot, CONFIRMATION_WINDOW, window);
-    }
-
-    private long getWord(int slot, int word) {
-        return getPage(slot)[getOffset(slot) + word];
-    }
-
-    /** The slot's page must be allocated. */
-    private void setWord(int slot, int word, long value) {
-        getPage(slot)[getOffset(slot) + word] = value;
-    }
-
-    private long[] getPage(int slot) {
-        int pageIndex = slot >>> PAGE_SHIFT;
-        long[] page = pageIndex < pages.length ? pages[pageIndex] : null;
-        return page == null ? EMPTY_PAGE : page;
-    }
-
-    private static int getOffset(int slot) {
-        return (slot & PAGE_MASK) * WORD_COUNT;
+        records.setWord(slot, CONFIRMATION_WINDOW, window);
     }
 
     private static final class LoadedContext implements ContextView {

@@ -1,5 +1,6 @@
 package io.gridshed.server.node;
 
+import java.io.Closeable;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class CommandBursts {
     }
 
     /** Makes background work wait while {@code hasBacklog} is true, until the result is closed. It must not block. */
-    public AutoCloseable watchBacklog(BooleanSupplier hasBacklog) {
+    public Closeable watchBacklog(BooleanSupplier hasBacklog) {
         backlogSources.add(hasBacklog);
         return () -> backlogSources.remove(hasBacklog);
     }

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 /** A production gateway with one shard. No other class of the model depends on the gateway's version. */
 final class ModelGateway implements ControlReplica {
     private static final String REGION = "north";
+    private static final int PACED_POLL_INTERVAL_MILLIS = 2;
     private static final long DIGEST_POLL_INTERVAL_MICROS = 10_000;
 
     /** It is only stored: a datagram's connection ID selects its home. */
@@ -167,12 +168,13 @@ final class ModelGateway implements ControlReplica {
 
             @Override
             public boolean runOnce() {
+                input.flushDatagrams();
                 return worker.runOnce();
             }
 
             @Override
             public int getPollIntervalMillis() {
-                return pollIntervalMillis;
+                return worker.isPaced() ? PACED_POLL_INTERVAL_MILLIS : pollIntervalMillis;
             }
 
             @Override

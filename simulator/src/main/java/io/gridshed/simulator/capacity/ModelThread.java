@@ -25,9 +25,23 @@ final class ModelThread {
 
     private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
+    /** As on Linux, CoAP responses have a socket of their own. */
+    private static final int MIN_RESPONSE_CODE = 0x40;
+
+    private static final int MAX_RESPONSES_PER_PASS = 256;
+
+    private static final class SocketBuffer {
+        final ArrayDeque<byte[]> datagrams = new ArrayDeque<>();
+        double freeBytes;
+
+        SocketBuffer(double capacityBytes) {
+            freeBytes = capacityBytes;
+        }
+    }
+
     /** A worker of the production gateway, with the input of its socket. */
     interface Program {
-        /** Returns the most datagrams to read before the next {@link #runOnce}. */
+        /** Returns the most requests to read before the next {@link #runOnce}. */
         int getReceiveLimit();
 
         void receiveDatagram(byte[] datagram);
@@ -49,8 +63,8 @@ final class ModelThread {
     private final int port;
     private final double coreCount;
     private final long startMicros;
-    private final ArrayDeque<byte[]> socketBuffer = new ArrayDeque<>();
-    private double freeSocketBytes;
+    private final SocketBuffer requests;
+    private final SocketBuffer responses;
     private double passMicros;
     private boolean isStopped;
 
@@ -62,7 +76,9 @@ final class ModelThread {
         this.coreCount = coreCount;
         // The first processes are warm.
         startMicros = cell.getNowMillis() == 0 ? 0 : cell.events.getNowMicros();
-        freeSocketBytes = SOCKET_BUFFER_BYTES * Math.ceil(coreCount) / cell.parameters.scale();
+        double capacityBytes = SOCKET_BUFFER_BYTES * Math.ceil(coreCount) / cell.parameters.scale();
+        requests = new SocketBuffer(capacityBytes);
+        responses = new SocketBuffer(capacityBytes);
     }
 
     void stopThread() {
@@ -70,9 +86,10 @@ final class ModelThread {
     }
 
     void receiveDatagram(byte[] datagram) {
-        if (freeSocketBytes > 0) {
-            freeSocketBytes -= datagram.length + SOCKET_OVERHEAD_BYTES;
-            socketBuffer.addLast(datagram);
+        SocketBuffer buffer = Byte.toUnsignedInt(datagram[1]) >= MIN_RESPONSE_CODE ? responses : requests;
+        if (buffer.freeBytes > 0) {
+            buffer.freeBytes -= datagram.length + SOCKET_OVERHEAD_BYTES;
+            buffer.datagrams.addLast(datagram);
         } else {
             droppedCount++;
         }
@@ -94,20 +111,25 @@ final class ModelThread {
             return;
         }
         passMicros = 0;
-        for (int count = program.getReceiveLimit(); count > 0 && !socketBuffer.isEmpty(); count--) {
-            byte[] datagram = socketBuffer.removeFirst();
-            freeSocketBytes += datagram.length + SOCKET_OVERHEAD_BYTES;
-            passMicros += RECEIVE_MICROS;
-            program.receiveDatagram(datagram);
-        }
+        readDatagrams(responses, MAX_RESPONSES_PER_PASS, program);
+        readDatagrams(requests, program.getReceiveLimit(), program);
         long handledCount = program.getHandledCount();
         long handshakeCount = program.getHandshakeCount();
-        boolean hasWork = program.runOnce() || !socketBuffer.isEmpty();
+        boolean hasWork = program.runOnce() || !requests.datagrams.isEmpty() || !responses.datagrams.isEmpty();
         passMicros += HANDLE_MICROS * (program.getHandledCount() - handledCount)
                 + HANDSHAKE_MICROS * (program.getHandshakeCount() - handshakeCount);
         cell.handshakeCount += program.getHandshakeCount() - handshakeCount;
         long sleepMicros = hasWork ? 1 : program.getPollIntervalMillis() * EventQueue.MILLISECOND;
         cell.events.scheduleTask(getElapsedMicros() + sleepMicros, () -> runPass(program));
+    }
+
+    private void readDatagrams(SocketBuffer buffer, int maxCount, Program program) {
+        for (int count = 0; count < maxCount && !buffer.datagrams.isEmpty(); count++) {
+            byte[] datagram = buffer.datagrams.removeFirst();
+            buffer.freeBytes += datagram.length + SOCKET_OVERHEAD_BYTES;
+            passMicros += RECEIVE_MICROS;
+            program.receiveDatagram(datagram);
+        }
     }
 
     private long getElapsedMicros() {

@@ -78,8 +78,9 @@ final class GatewayDriver {
     }
 
     void receiveDatagram(MessageKind kind, byte[] datagram, InetSocketAddress sender) {
-        (kind == MessageKind.BACKLOG_UPLOAD ? backlogInput : deviceInput)
-                .receiveDatagram(datagram, datagram.length, PeerAddress.fromSocketAddress(sender));
+        DatagramInput input = kind == MessageKind.BACKLOG_UPLOAD ? backlogInput : deviceInput;
+        input.receiveDatagram(datagram, datagram.length, PeerAddress.fromSocketAddress(sender));
+        input.flushDatagrams();
         runWorkers();
     }
 
