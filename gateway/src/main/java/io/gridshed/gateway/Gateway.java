@@ -1,6 +1,5 @@
 package io.gridshed.gateway;
 
-import io.gridshed.gateway.shard.GatewayShard;
 import com.google.common.collect.Maps;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
@@ -15,6 +14,7 @@ import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.gateway.udp.UdpTransport;
@@ -37,7 +37,11 @@ public final class Gateway implements AutoCloseable {
     private final ConnectorHub connectorHub;
     private final List<GatewayShard> shards;
 
-    private Gateway(MqttTransport mqttTransport, UdpTransport udpTransport, ConnectorHub connectorHub, List<GatewayShard> shards) {
+    private Gateway(
+            MqttTransport mqttTransport,
+            UdpTransport udpTransport,
+            ConnectorHub connectorHub,
+            List<GatewayShard> shards) {
         this.connectorHub = connectorHub;
         this.shards = shards;
         this.mqttTransport = mqttTransport;

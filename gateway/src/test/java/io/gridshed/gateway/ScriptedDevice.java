@@ -1,8 +1,8 @@
 package io.gridshed.gateway;
 
-import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.DeviceLink;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
@@ -96,7 +96,8 @@ final class ScriptedDevice {
     Runnable createMqttConfirmation(DeviceStatus status) {
         return () -> {
             GatewayShard shard = getShard();
-            shard.getQueue(MessageClass.CONFIRMATION).submitTask(() -> shard.handleConfirmation(deviceIndex, keyGeneration, status));
+            shard.getQueue(MessageClass.CONFIRMATION)
+                    .submitTask(() -> shard.handleConfirmation(deviceIndex, keyGeneration, status));
         };
     }
 

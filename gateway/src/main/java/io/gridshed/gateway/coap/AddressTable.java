@@ -1,8 +1,8 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.gateway.shard.ShardLayout;
-import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.session.SlotRecords;
 import java.util.Arrays;
 
 /** The last address of each slot's device: 8 bytes for IPv4, and 16 more up to the highest slot that has used IPv6. */

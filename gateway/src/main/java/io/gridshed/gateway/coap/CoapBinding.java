@@ -1,8 +1,7 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.gateway.coap.DatagramBatches.Destination;
-import io.gridshed.gateway.shard.MessageClass;
 import com.google.common.base.Suppliers;
+import io.gridshed.gateway.coap.DatagramBatches.Destination;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.ControlReplica;
@@ -12,6 +11,7 @@ import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.shard.WorkerGroup;
 import io.gridshed.gateway.socket.DatagramInput;

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.gateway.shard.SessionRecord;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.cellstate.CellState;
@@ -14,6 +13,7 @@ import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.shard.ObjectPool;
 import io.gridshed.gateway.shard.Responder;
+import io.gridshed.gateway.shard.SessionRecord;
 import io.gridshed.gateway.shard.SessionReplacements;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
@@ -31,7 +31,6 @@ import io.gridshed.protocol.session.SessionTable;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.device.DeviceRegistry;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
@@ -93,7 +92,8 @@ final class CoapShard implements DeviceLink, DatagramBatches.DatagramHandler {
         handleDatagram(deviceIndex, array, offset, length, sender, /* isAfterBarrier= */ false);
     }
 
-    private void handleDatagram(int deviceIndex, byte[] array, int offset, int length, PeerAddress sender, boolean isAfterBarrier) {
+    private void handleDatagram(
+            int deviceIndex, byte[] array, int offset, int length, PeerAddress sender, boolean isAfterBarrier) {
         DatagramHeader.Kind kind = header.parseDatagram(array, offset, length);
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
             handleUnknownSender(sender);
@@ -132,7 +132,8 @@ final class CoapShard implements DeviceLink, DatagramBatches.DatagramHandler {
                     tokens.writeRejection(header, slot, writer);
                     sendWritten(sender, clock.getDefaultWriteDeadlineNanos());
                 } else {
-                    repeatAfterBarrier(deviceIndex, Arrays.copyOfRange(array, offset, offset + length), sender.createCopy());
+                    repeatAfterBarrier(
+                            deviceIndex, Arrays.copyOfRange(array, offset, offset + length), sender.createCopy());
                 }
             }
             case REPLAY -> {

@@ -1,9 +1,8 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.gateway.shard.SessionRecord;
-import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
-import java.util.BitSet;
+import io.gridshed.protocol.session.SlotRecords;
 
 /**
  * Where each slot's pushes go. A request's source address is not authenticated, so whoever forwards a copy ahead of the

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.link;
 
-import io.gridshed.gateway.shard.MessageClass;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -15,6 +14,7 @@ import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.Responder;
 import io.gridshed.gateway.shard.WorkerGroup;
 import io.gridshed.protocol.message.ReadingChunk;

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.mqtt;
 
-import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
@@ -10,6 +9,7 @@ import io.gridshed.gateway.shard.DeviceLink;
 import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayShard;
+import io.gridshed.gateway.shard.MessageClass;
 import io.gridshed.gateway.shard.Responder;
 import io.gridshed.gateway.shard.WorkerGroup;
 import io.gridshed.protocol.credential.Secret;

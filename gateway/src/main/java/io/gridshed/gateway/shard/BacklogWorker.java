@@ -1,7 +1,7 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.protocol.session.SlotRecords.Field;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.session.SlotRecords.Field;
 
 /** Takes uploads of buffered readings. It shares no queue or rate limit with the shards. */
 public final class BacklogWorker implements Worker {

@@ -1,7 +1,7 @@
 package io.gridshed.gateway.shard;
 
-import java.util.Objects;
 import io.gridshed.dispatch.observation.DenseSlots;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BatchIterator;

@@ -133,7 +133,8 @@ public final class CongestionController {
     }
 
     public void registerMetrics(MeterRegistry metrics) {
-        Gauge.builder("gridshed.gateway.pacing.rate", () -> 1000 * firstPushRate).register(metrics);
+        Gauge.builder("gridshed.gateway.pacing.rate", () -> 1000 * firstPushRate)
+                .register(metrics);
         Gauge.builder("gridshed.gateway.queue.delay.seconds", () -> queueDelayMillis / 1000.0)
                 .register(metrics);
     }
@@ -208,7 +209,8 @@ public final class CongestionController {
         }
         burstStartMillis = isInBurst ? burstStartMillis : nowMillis;
         isInBurst = true;
-        boolean isLosing = nowMillis - burstStartMillis >= MIN_BURST_MILLIS && (isLosing(window) || isLosing(meter.fastWindow));
+        boolean isLosing =
+                nowMillis - burstStartMillis >= MIN_BURST_MILLIS && (isLosing(window) || isLosing(meter.fastWindow));
         // After a start or a pause, the confirmations have yet to reach the rate of delivery.
         double passedRate = Math.max(deliveryRate, meter.getSendRate() * Math.min(1, computeYield() / baseYield));
         int delayMillis = meter.getQueueDelayMillis();
@@ -272,7 +274,10 @@ public final class CongestionController {
     }
 
     private void increaseRate(long nowMillis, double deliveryRate) {
-        if (nowMillis - droppedMillis < OUTAGE_MEMORY_MILLIS && meter.hasJustSampled() && !isLosing(meter.matureWindow) && hasSurplus()) {
+        if (nowMillis - droppedMillis < OUTAGE_MEMORY_MILLIS
+                && meter.hasJustSampled()
+                && !isLosing(meter.matureWindow)
+                && hasSurplus()) {
             // What was missing has arrived after all.
             hasDropped = false;
             growth = MAX_GROWTH;

@@ -1,7 +1,6 @@
 package io.gridshed.gateway.shard;
 
 import java.util.stream.IntStream;
-import java.util.Arrays;
 
 /**
  * Compares a node's confirmations with its <em>samples</em>: first pushes to devices that are probably online. It learns the

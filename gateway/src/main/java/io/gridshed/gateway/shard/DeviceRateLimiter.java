@@ -1,6 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.protocol.session.SlotRecords;
+
 /** Limits each device's request rate with the generic cell rate algorithm, in 4 bytes per device. Not thread-safe. */
 final class DeviceRateLimiter {
     private final GatewayCounters counters;
@@ -11,7 +12,11 @@ final class DeviceRateLimiter {
     /** Per slot: the low 32 bits of the time at which the device has its whole burst again. */
     private final SlotRecords.Field refillTimeField;
 
-    DeviceRateLimiter(GatewaySettings settings, GatewayCounters counters, SlotRecords records, SlotRecords.Field refillTimeField) {
+    DeviceRateLimiter(
+            GatewaySettings settings,
+            GatewayCounters counters,
+            SlotRecords records,
+            SlotRecords.Field refillTimeField) {
         this.records = records;
         this.refillTimeField = refillTimeField;
         this.counters = counters;

@@ -1,8 +1,7 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.dispatch.observation.DenseSlots;
-import org.roaringbitmap.RoaringBitmap;
+import io.gridshed.protocol.session.SlotRecords;
 
 /** Maps the devices of one shard to the slots that index its per-device arrays. */
 public final class DeviceSlots {

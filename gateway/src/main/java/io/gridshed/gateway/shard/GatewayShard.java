@@ -1,13 +1,10 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.dispatch.observation.DenseSlots;
 import io.gridshed.gateway.shard.WeightedRoundRobin.TrafficClass;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncRequestView;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -103,8 +100,10 @@ public final class GatewayShard implements Worker {
         overdueQueue = new RequestQueue(counters, handlers.prefetcher());
         unconfirmedCommands = handlers.unconfirmedCommands();
         handshakeQueue = new RequestQueue(counters, handlers.prefetcher());
-        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords(), SessionRecord.REQUEST_REFILL_MILLIS);
-        confirmationRateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords(), SessionRecord.CONFIRMATION_REFILL_MILLIS);
+        rateLimiter =
+                new DeviceRateLimiter(settings, counters, slots.getRecords(), SessionRecord.REQUEST_REFILL_MILLIS);
+        confirmationRateLimiter =
+                new DeviceRateLimiter(settings, counters, slots.getRecords(), SessionRecord.CONFIRMATION_REFILL_MILLIS);
         pushes = handlers.pushes();
         changes = new CommandChanges(slots, handlers.prefetcher(), pushes);
         recorder = handlers.recorder();

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.shard;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.gridshed.cellstate.ShadowCursor;
 import io.gridshed.cellstate.ShadowTable;
 import io.gridshed.dispatch.observation.DeviceObservations;
@@ -272,10 +271,12 @@ final class PushScheduler {
 
     private int sendCommands(CommandKind kind, int maxCount) {
         int sentCount = sendPushes(kind.first(), maxCount);
-        kind.standby().takeOverSlots(Math.min(maxCount - sentCount, rateLimit.getTokenCount()), /* includesSlow= */ false);
+        kind.standby()
+                .takeOverSlots(Math.min(maxCount - sentCount, rateLimit.getTokenCount()), /* includesSlow= */ false);
         sentCount += sendPushes(kind.first(), maxCount - sentCount);
         sentCount += sendPushes(kind.repeated(), maxCount - sentCount);
-        kind.standby().takeOverSlots(Math.min(maxCount - sentCount, rateLimit.getTokenCount()), /* includesSlow= */ true);
+        kind.standby()
+                .takeOverSlots(Math.min(maxCount - sentCount, rateLimit.getTokenCount()), /* includesSlow= */ true);
         return sentCount + sendPushes(kind.repeated(), maxCount - sentCount);
     }
 
@@ -409,7 +410,8 @@ final class PushScheduler {
     }
 
     private int countQueuedPushes(CommandKind kind) {
-        return queues.getSlots(kind.first()).getSlotCount() + queues.getSlots(kind.repeated()).getSlotCount();
+        return queues.getSlots(kind.first()).getSlotCount()
+                + queues.getSlots(kind.repeated()).getSlotCount();
     }
 
     private boolean hasSlots(PushState queuedState) {

@@ -1,8 +1,8 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.protocol.session.SlotRecords;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**

@@ -1,9 +1,8 @@
 package io.gridshed.gateway.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.gridshed.protocol.message.Limits;
 import java.util.ArrayDeque;
-import org.jctools.queues.MessagePassingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that wait for a shard. While it is overloaded, the newest go first: in order of arrival, every reply would

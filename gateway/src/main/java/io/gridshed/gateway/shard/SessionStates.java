@@ -1,9 +1,9 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.cellstate.OptOutReports;
 import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncRequestView;
+import io.gridshed.protocol.session.SlotRecords;
 import io.gridshed.registry.device.DeviceRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -33,7 +33,8 @@ final class SessionStates {
             sessionCount += links[slot] == null ? 1 : 0;
             links[slot] = link;
         }
-        records.setField(slot, SessionRecord.ROUND_TRIP_MILLIS, Math.min(request.roundTripMillis(), Character.MAX_VALUE));
+        records.setField(
+                slot, SessionRecord.ROUND_TRIP_MILLIS, Math.min(request.roundTripMillis(), Character.MAX_VALUE));
         records.setField(slot, SessionRecord.NODE_RANK, request.isPrimary() ? 0 : 1);
         recordContact(slot, nowMillis);
     }

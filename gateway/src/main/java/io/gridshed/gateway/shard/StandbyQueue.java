@@ -1,11 +1,11 @@
 package io.gridshed.gateway.shard;
 
-import java.util.function.ObjIntConsumer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The commands that a standby leaves to other nodes, in one cohort per change and primary. It takes over a cohort only while the
@@ -29,7 +29,11 @@ final class StandbyQueue {
      * @param isWaiting returns whether the command is still in this queue and unconfirmed
      * @param prefetchSlots loads one batch of a list's slots, from an index on
      */
-    record Devices(IntUnaryOperator getPrimary, IntUnaryOperator getSilenceMillis, IntPredicate isWaiting, ObjIntConsumer<IntArrayList> prefetchSlots) {}
+    record Devices(
+            IntUnaryOperator getPrimary,
+            IntUnaryOperator getSilenceMillis,
+            IntPredicate isWaiting,
+            ObjIntConsumer<IntArrayList> prefetchSlots) {}
 
     /** Takes a slot that this node is to push to. */
     interface TakeoverHandler {

@@ -161,7 +161,8 @@ final class SyncResponder {
         long regionTimeMillis = clock.getRegionTimeMillis();
         int handledCount = 0;
         int allowedCount = Math.min(
-                Math.min(Worker.BATCH_SIZE, replyTokens.getTokenCount()), grants.budget().computeSocketFreeCount());
+                Math.min(Worker.BATCH_SIZE, replyTokens.getTokenCount()),
+                grants.budget().computeSocketFreeCount());
         if (pendingSyncs.getFirst().barrierNumber <= barrier.number()) {
             prefetchDevices(allowedCount);
         }
@@ -270,8 +271,7 @@ final class SyncResponder {
                 readings == null ? 0 : readings.getFirstIntervalStartMillis(),
                 sync.storedCount,
                 state.startByMillis());
-        sync.responder.sendReply(
-                reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : defaultDeadlineNanos);
+        sync.responder.sendReply(reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : defaultDeadlineNanos);
         if (!sync.isReplay && status.isBehind(state)) {
             pushes.handleReplySent(slot);
         }

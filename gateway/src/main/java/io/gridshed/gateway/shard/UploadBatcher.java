@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadBatcher {
     private static final int BATCH_INTERVAL_MILLIS = 50;
+    /** Below a device's timeout. It would repeat an unanswered upload, and sync with both of its nodes. */
+    private static final int MAX_REPLY_DELAY_MILLIS = 1000;
+
     private static final int MAX_PENDING_COUNT = 1 << 16;
 
     /** The commit of an upload that was left out of its batch. */
@@ -45,6 +48,7 @@ final class UploadBatcher {
         int keyGeneration;
         long lastIntervalStartMillis;
         int readingCount;
+        long arrivalMillis;
 
         /** Of the readings that the commit completes, as the device would repeat them. */
         long fingerprint;
@@ -80,6 +84,10 @@ final class UploadBatcher {
     private final ArrayDeque<ClosedBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingUpload> closedUploads = new ArrayDeque<>();
     private final ArrayDeque<PendingUpload> submittedUploads = new ArrayDeque<>();
+
+    /** The uploads of current readings among those three that are younger than {@link #MAX_REPLY_DELAY_MILLIS}. */
+    private final ArrayDeque<PendingUpload> recentUploads = new ArrayDeque<>();
+
     private final Int2ObjectMap<PendingUpload> newestUploadsByDevice = new Int2ObjectOpenHashMap<>();
     private final ByteWriter reply = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
     private ReadingBatch openBatch = new ReadingBatch();
@@ -124,7 +132,8 @@ final class UploadBatcher {
             ChunkView accepted = truncateChunk(deviceIndex, uploaded);
             long fingerprint = fingerprints.computeFingerprint(accepted, accepted.getReadingCount());
             addChunk(deviceIndex, keyGeneration, accepted, fingerprint, responder, nowMillis);
-        } else if (priority == ReadingSink.Priority.CURRENT && sink.isLogSlow()) {
+        } else if (priority == ReadingSink.Priority.CURRENT
+                && (sink.isLogSlow() || nowMillis - original.arrivalMillis >= MAX_REPLY_DELAY_MILLIS)) {
             // Without an answer, the device would keep repeating a sync and the upload.
             // A deferred backlog chunk would lose its credit and the original's acknowledgement.
             deferChunk(uploaded, responder, nowMillis);
@@ -203,7 +212,11 @@ final class UploadBatcher {
         upload.readingCount = chunk.getReadingCount();
         upload.fingerprint = fingerprint;
         upload.responder = responder;
+        upload.arrivalMillis = nowMillis;
         openUploads.addLast(upload);
+        if (priority == ReadingSink.Priority.CURRENT) {
+            recentUploads.addLast(upload);
+        }
         newestUploadsByDevice.put(deviceIndex, upload);
     }
 
@@ -213,6 +226,7 @@ final class UploadBatcher {
             closeOpenBatch();
         }
         submitClosedBatches();
+        deferLateReplies(nowMillis);
         int finishedCount = 0;
         for (; finishedCount < Worker.BATCH_SIZE && !submittedUploads.isEmpty(); finishedCount++) {
             CompletableFuture<Void> commit = getOldestCommit();
@@ -221,6 +235,9 @@ final class UploadBatcher {
             }
             PendingUpload upload = submittedUploads.removeFirst();
             newestUploadsByDevice.remove(upload.deviceIndex, upload);
+            if (upload.equals(recentUploads.peekFirst())) {
+                recentUploads.removeFirst();
+            }
             finishUpload(upload, !commit.isCompletedExceptionally(), nowMillis);
         }
         return finishedCount > 0;
@@ -251,6 +268,18 @@ final class UploadBatcher {
         return (priority == ReadingSink.Priority.BACKLOG
                         || chunk.getReadingCount() <= UploadCredit.MAX_CURRENT_READING_COUNT)
                 && countReadingsBeforeRelease(deviceIndex, chunk) > 0;
+    }
+
+    /** The commit goes on, and the answer to the device's next sync or upload acknowledges it. */
+    private void deferLateReplies(long nowMillis) {
+        while (!recentUploads.isEmpty()
+                && nowMillis - recentUploads.getFirst().arrivalMillis >= MAX_REPLY_DELAY_MILLIS) {
+            PendingUpload upload = recentUploads.removeFirst();
+            sendOutcome(upload.responder, upload.firstIntervalStartMillis, /* storedCount= */ 0, nowMillis);
+            sendOutcome(upload.repetitionResponder, upload.firstIntervalStartMillis, /* storedCount= */ 0, nowMillis);
+            upload.responder = null;
+            upload.repetitionResponder = null;
+        }
     }
 
     private CompletableFuture<Void> getOldestCommit() {

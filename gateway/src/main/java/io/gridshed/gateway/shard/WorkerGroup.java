@@ -6,7 +6,8 @@ import java.util.stream.IntStream;
 
 /** The workers of one port, among which {@code layout} divides the devices. Thread-safe. */
 public record WorkerGroup<T extends Worker>(ShardLayout layout, List<T> workers) {
-    static <T extends Worker> WorkerGroup<T> createGroup(ShardLayout layout, int recordWordCount, Function<DeviceSlots, T> workerFactory) {
+    static <T extends Worker> WorkerGroup<T> createGroup(
+            ShardLayout layout, int recordWordCount, Function<DeviceSlots, T> workerFactory) {
 
         return new WorkerGroup<>(
                 layout,

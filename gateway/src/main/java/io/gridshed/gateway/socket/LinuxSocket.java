@@ -1,7 +1,5 @@
 package io.gridshed.gateway.socket;
 
-import java.lang.ref.Reference;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.gateway.socket.NativeBuffer.AF_INET;
 import static io.gridshed.gateway.socket.NativeBuffer.AF_INET6;
@@ -9,8 +7,10 @@ import static io.gridshed.gateway.socket.NativeBuffer.SOCKADDR_SIZE;
 
 import io.gridshed.gateway.socket.SystemCalls.Function;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -108,13 +108,13 @@ final class LinuxSocket extends AbstractBatchSocket {
         LinuxSocket first = sockets.getFirst();
         NativeBuffer filter = ResponseFilter.createProgram(sockets.size());
         try {
-        var _ = first.system.callFunction(
-                Function.SETSOCKOPT,
-                first.descriptor,
-                SOL_SOCKET,
-                SO_ATTACH_REUSEPORT_CBPF,
-                filter.getPointer(0),
-                ResponseFilter.HEADER_SIZE);
+            var _ = first.system.callFunction(
+                    Function.SETSOCKOPT,
+                    first.descriptor,
+                    SOL_SOCKET,
+                    SO_ATTACH_REUSEPORT_CBPF,
+                    filter.getPointer(0),
+                    ResponseFilter.HEADER_SIZE);
         } finally {
             Reference.reachabilityFence(filter);
         }

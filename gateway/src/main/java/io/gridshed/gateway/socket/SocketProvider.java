@@ -58,14 +58,16 @@ public enum SocketProvider {
             while (sockets.size() < socketCount) {
                 sockets.add(
                         this == LINUX
-                                ? LinuxSocket.bindSocket(address, socketCount > 1 || separatesResponses, localAddresses, nanoClock)
+                                ? LinuxSocket.bindSocket(
+                                        address, socketCount > 1 || separatesResponses, localAddresses, nanoClock)
                                 : PortableSocket.bindSocket(
                                         hosts, address.getPort(), socketCount * hosts.size() > 1, nanoClock));
             }
             if (this == LINUX && separatesResponses) {
                 LinuxSocket.separateResponses(
                         sockets.stream().map(LinuxSocket.class::cast).toList(),
-                        new InetSocketAddress(address.getAddress(), sockets.getFirst().getLocalPort()),
+                        new InetSocketAddress(
+                                address.getAddress(), sockets.getFirst().getLocalPort()),
                         localAddresses);
             }
             return sockets;

@@ -69,8 +69,8 @@ final class SystemCalls {
      */
     static int callWithoutErrno(Function function, int descriptor, long second, long third) {
         try {
-            return Math.max(
-                    0, (int) DOWNCALL_WITHOUT_ERRNO.invokeExact(function.symbol, (long) descriptor, second, third, 0L, 0L));
+            return Math.max(0, (int)
+                    DOWNCALL_WITHOUT_ERRNO.invokeExact(function.symbol, (long) descriptor, second, third, 0L, 0L));
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call function=" + function.getSymbolName(), e);
         }

@@ -44,6 +44,10 @@ public record UdpPorts(List<BatchSocket> deviceSockets, List<BatchSocket> backlo
             throws IOException {
         var address = new InetSocketAddress(InetAddress.getByName(node.bindHost()), node.getPort(port));
         return provider.bindSockets(
-                address, node.publicHost(), socketCount, SystemTimeSource.INSTANCE::getMonotonicNanos, /* separatesResponses= */ port == NodePort.DEVICE_UDP);
+                address,
+                node.publicHost(),
+                socketCount,
+                SystemTimeSource.INSTANCE::getMonotonicNanos,
+                /* separatesResponses= */ port == NodePort.DEVICE_UDP);
     }
 }

@@ -1,10 +1,10 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.gateway.shard.SessionRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.protocol.session.SlotRecords;
+import io.gridshed.gateway.shard.SessionRecord;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.session.SlotRecords;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,8 @@ class AddressTableTest {
     private static final PeerAddress IPV6 = createAddress("2001:db8::ff:1", 65_535, PeerAddress.MAX_LOCAL_INDEX);
     private static final PeerAddress IPV4 = createAddress("203.0.113.200", 129, 3);
 
-    private final AddressTable table = new AddressTable(new SlotRecords(SessionRecord.ADDRESS.wordIndex() + 1), SessionRecord.ADDRESS);
+    private final AddressTable table =
+            new AddressTable(new SlotRecords(SessionRecord.ADDRESS.wordIndex() + 1), SessionRecord.ADDRESS);
 
     @Test
     void keepsAddressesOfBothFamiliesWithTheirLocalIndexWhileGrowing() {

@@ -42,7 +42,14 @@ class CongestionControllerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "50, 5, 40", "50, 20, 40", "50, 200, 40", "50, 3000, 40", "20, 20, 40", "120, 20, 40", "50, 20, 10", "50, 20, 100"
+        "50, 5, 40",
+        "50, 20, 40",
+        "50, 200, 40",
+        "50, 3000, 40",
+        "20, 20, 40",
+        "120, 20, 40",
+        "50, 20, 10",
+        "50, 20, 100"
     })
     void fillsALinkWithLittleLoss(double rate, int queueLengthMillis, double delayMillis) {
         linkRate = rate;

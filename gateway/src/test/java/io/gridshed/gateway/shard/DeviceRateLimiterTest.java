@@ -1,15 +1,18 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.protocol.session.SlotRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.protocol.session.SlotRecords;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeviceRateLimiterTest {
-    private final DeviceRateLimiter limiter =
-            new DeviceRateLimiter(GatewaySettings.DEFAULTS, new GatewayCounters(), new SlotRecords(SessionRecord.WORD_COUNT), SessionRecord.REQUEST_REFILL_MILLIS);
+    private final DeviceRateLimiter limiter = new DeviceRateLimiter(
+            GatewaySettings.DEFAULTS,
+            new GatewayCounters(),
+            new SlotRecords(SessionRecord.WORD_COUNT),
+            SessionRecord.REQUEST_REFILL_MILLIS);
 
     @ParameterizedTest
     @ValueSource(longs = {0, Integer.MAX_VALUE - 100L, (1L << 32) - 700, 1L << 40})

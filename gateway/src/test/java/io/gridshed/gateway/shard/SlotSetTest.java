@@ -49,8 +49,9 @@ class SlotSetTest {
 
     private static List<Integer> removeSlots(SlotSet set, int maxCount) {
         var slots = new int[maxCount];
-        List<Integer> removed =
-                Arrays.stream(slots, 0, set.copyNextSlots(slots, maxCount)).boxed().toList();
+        List<Integer> removed = Arrays.stream(slots, 0, set.copyNextSlots(slots, maxCount))
+                .boxed()
+                .toList();
         removed.forEach(set::removeSlot);
         return removed;
     }

@@ -1,11 +1,11 @@
 package io.gridshed.gateway.socket;
 
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -54,7 +54,8 @@ class BatchSocketTest {
             List<String> responses = new ArrayList<>();
 
             await().until(() -> {
-                socket.receiveResponses((array, length, _) -> responses.add(HexFormat.of().formatHex(array, 0, length)));
+                socket.receiveResponses(
+                        (array, length, _) -> responses.add(HexFormat.of().formatHex(array, 0, length)));
                 return responses.size() >= 2;
             });
 

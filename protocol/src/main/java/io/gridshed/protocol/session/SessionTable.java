@@ -3,8 +3,6 @@ package io.gridshed.protocol.session;
 import io.gridshed.protocol.oscore.ContextView;
 import io.gridshed.protocol.oscore.OscoreId;
 import io.gridshed.protocol.oscore.ReplayWindow;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's sessions, in the first {@link #WORD_COUNT} words of its records. The owner addresses them by slot: a
@@ -76,7 +74,8 @@ public final class SessionTable {
         records.setWord(slot, RECIPIENT_KEY_LOW, context.recipientKeyLow());
         records.setWord(slot, COMMON_IV_HIGH, context.commonIvHigh());
         records.setWord(slot, COMMON_IV_LOW_AND_PARTIAL_IV, context.commonIvLow() << COUNTER_BITS | 1);
-        records.setWord(slot, SENDER_ID_AND_SERVER_NONCE, OscoreId.getValue(context.senderId()) << COUNTER_BITS | serverNonce);
+        records.setWord(
+                slot, SENDER_ID_AND_SERVER_NONCE, OscoreId.getValue(context.senderId()) << COUNTER_BITS | serverNonce);
         records.setWord(slot, REQUEST_WINDOW, ReplayWindow.EMPTY);
         records.setWord(slot, CONFIRMATION_WINDOW, ReplayWindow.EMPTY);
         sessionCount++;

@@ -42,7 +42,8 @@ public final class SlotRecords {
     public void setField(int slot, Field field, long value) {
         long[] page = getWritablePage(slot);
         int offset = getOffset(slot) + field.wordIndex();
-        page[offset] = (page[offset] & ~(field.getMask() << field.shift())) | (value & field.getMask()) << field.shift();
+        page[offset] =
+                (page[offset] & ~(field.getMask() << field.shift())) | (value & field.getMask()) << field.shift();
     }
 
     public void setFlag(int slot, Field field, boolean isSet) {

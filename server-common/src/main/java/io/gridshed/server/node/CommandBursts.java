@@ -1,7 +1,7 @@
 package io.gridshed.server.node;
 
-import java.io.Closeable;
 import com.google.common.base.Ticker;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
