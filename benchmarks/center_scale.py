@@ -3,11 +3,12 @@
 
 Usage, on Linux: benchmarks/center_scale.py --help
 
-The center has three nodes, and each region one. The device file has the regions and feeders of national-event, in random order.
+The center has three nodes, and each cell one. A region gets as many cells as its devices need. The device file has the regions and feeders of national-event, in random order.
 """
 
 import argparse
 import json
+import math
 import multiprocessing
 import os
 import random
@@ -25,6 +26,7 @@ REGION_WEIGHTS = (24, 15, 11, 8, 7, 6, 5, 5, 4, 4, 3, 2.5, 2, 1.5, 1, 1)
 DEVICE_TYPES = ("thermostat,3.5",) * 11 + ("water_heater,4.5",) * 6 + ("battery,5",) + ("ev_charger,7.2",) * 2
 HEADER = "device_id,device_type,rated_kw,home_id,region,substation,feeder\n"
 DEVICES_PER_FEEDER = 2000
+MAX_CELL_DEVICE_COUNT = 2_500_000
 BLOCK_ROW_COUNT = 100_000
 RESTART_TIMEOUT_S = 300
 
@@ -126,8 +128,12 @@ def run_benchmark() -> None:
     cluster = Cluster(options.launcher, options.work_directory / "cluster")
     shutil.rmtree(cluster.data_directory, ignore_errors=True)
     regions = ",".join(f"r{region}" for region in range(options.region_count))
+    weights = REGION_WEIGHTS[: options.region_count]
+    cell_counts = [math.ceil(options.device_count * weight / sum(weights) / MAX_CELL_DEVICE_COUNT) for weight in weights]
+    layout = ["--regions", regions, "--nodes-per-region", 1, "--base-port", options.base_port]
+    layout += [f"--cell-count=r{region}={count}" for region, count in enumerate(cell_counts) if count > 1]
     try:
-        cluster.run_command("cluster", "up", "--regions", regions, "--nodes-per-region", 1, "--base-port", options.base_port)
+        cluster.run_command("cluster", "up", *layout)
         with measure_time("import"):
             cluster.run_command("device", "import", device_file)
         with measure_time("one_row_import"):
@@ -137,7 +143,7 @@ def run_benchmark() -> None:
         # A snapshot starts 5 s after an import.
         time.sleep(8 + options.device_count / 5e6)
         cluster.restart_site("center")
-        cluster.restart_site("r0")
+        cluster.restart_site("r0" if cell_counts[0] == 1 else "r0-a")
         health = json.loads(cluster.run_command("region", "status", "--json"))
         device_count = sum(region["device_count"] for region in health["regions"])
         if device_count != options.device_count + 1:
