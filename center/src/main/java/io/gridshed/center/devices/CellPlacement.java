@@ -10,7 +10,9 @@ import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.VendorGroup;
 import io.gridshed.registry.device.DeviceField;
+import io.gridshed.registry.device.RecordColumns;
 import io.gridshed.registry.device.VendorGroups;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,8 +39,10 @@ final class CellPlacement {
     /** The cell of a home, group or substation is that of most of its first devices. */
     private static final int MAX_SAMPLE_COUNT = 1000;
 
-    /** A slot of {@link #unitIndexByHomeHash} at its lowest load. */
-    private static final int BYTES_PER_HOME = 32;
+    /** A slot of {@link #homeIndexByHash} at its lowest load, and an element of {@link #homeUnits}. */
+    private static final int BYTES_PER_HOME = 36;
+
+    private static final int NO_HOME = -1;
 
     /** Why a unit's devices share a cell, in order of precedence for a home. */
     private enum Kind {
@@ -83,12 +87,17 @@ final class CellPlacement {
     private final Map<Integer, Unit> unitsByBucket = new HashMap<>();
 
     /** Two homes with one hash only share a cell. */
-    private final Long2IntOpenHashMap unitIndexByHomeHash = new Long2IntOpenHashMap();
+    private final Long2IntOpenHashMap homeIndexByHash = new Long2IntOpenHashMap();
+
+    private final List<@Nullable Unit> homeUnits = new ArrayList<>();
+
+    /** For each added device, the index of its unit or, if it follows its home, the complement of that home's index. */
+    private final IntArrayList deviceLinks = new IntArrayList();
 
     CellPlacement(DeviceDirectory directory, List<String> cells) {
         this.directory = directory;
         this.cells = cells;
-        unitIndexByHomeHash.defaultReturnValue(-1);
+        homeIndexByHash.defaultReturnValue(NO_HOME);
         for (String cell : cells) {
             createUnit(Kind.ENROLLED, null).deviceCount = directory.countDevices(cell);
         }
@@ -99,28 +108,35 @@ final class CellPlacement {
     void addUpdatedDevice(DeviceRecord device, String cell) {
         Unit unit = units.get(cells.indexOf(cell));
         if (!device.getVendorGroup().isEmpty()) {
-            findGroupUnit(device, unit);
+            findGroupUnit(VendorGroups.createGroup(device.getConnector(), device.getVendorGroup()), unit);
         }
-        offerHomeUnit(device, findHomeUnit(device), unit);
+        offerHomeUnit(addHome(device.getHomeId()), unit);
     }
 
-    /** Adds a device that needs a cell. */
-    void addDevice(DeviceRecord device) {
-        Unit homeUnit = findHomeUnit(device);
-        Unit unit = homeUnit == null ? findSubstationUnit(device) : homeUnit;
-        if (!device.getVendorGroup().isEmpty()) {
-            unit = findGroupUnit(device, unit);
+    /** Adds devices that need a cell. They are numbered from 0, in the order of their addition. */
+    void addDevices(RecordColumns devices) {
+        for (int position = 0; position < devices.size(); position++) {
+            int homeIndex = addHome(devices.getHomeId(position));
+            Unit homeUnit = homeIndex == NO_HOME ? null : homeUnits.get(homeIndex);
+            Unit unit = homeUnit == null ? findSubstationUnit(devices, position) : homeUnit;
+            VendorGroup group = devices.findVendorGroup(position);
+            if (group != null) {
+                unit = findGroupUnit(group, unit);
+            }
+            unit.deviceCount++;
+            offerHomeUnit(homeIndex, unit);
+            deviceLinks.add(group == null && homeIndex != NO_HOME ? ~homeIndex : unit.index);
         }
-        unit.deviceCount++;
-        offerHomeUnit(device, homeUnit, unit);
     }
 
     long getHeapBytes() {
-        return (long) BYTES_PER_HOME * unitIndexByHomeHash.size();
+        return (long) BYTES_PER_HOME * homeUnits.size() + (long) Integer.BYTES * deviceLinks.size();
     }
 
     /** Call it once, after the last device is added. */
     void assignCells() {
+        homeIndexByHash.clear();
+        homeIndexByHash.trim();
         // A parent precedes its child.
         for (Unit unit : units) {
             if (unit.parent != null) {
@@ -140,47 +156,40 @@ final class CellPlacement {
         }
     }
 
-    /** Returns the cell of an added device, after {@link #assignCells}. Several threads may call it at once. */
-    String findCell(DeviceRecord device) {
-        Unit unit;
-        if (!device.getVendorGroup().isEmpty()) {
-            unit = unitsByGroup.get(getGroup(device));
-        } else if (!device.getHomeId().isEmpty()) {
-            unit = units.get(unitIndexByHomeHash.get(computeHash(device.getHomeId())));
-        } else {
-            unit = findSubstationUnit(device);
-        }
-        return cells.get(requireNonNull(unit).findRoot().index);
+    /** Returns the position in {@code cells} of an added device's cell, after {@link #assignCells}. */
+    int findCellIndex(int deviceNumber) {
+        int link = deviceLinks.getInt(deviceNumber);
+        return requireNonNull(link < 0 ? homeUnits.get(~link) : units.get(link)).findRoot().index;
     }
 
-    private @Nullable Unit findHomeUnit(DeviceRecord device) {
-        if (device.getHomeId().isEmpty()) {
-            return null;
+    /** Returns the index of the home, or {@link #NO_HOME} for the empty identifier. */
+    private int addHome(String homeId) {
+        if (homeId.isEmpty()) {
+            return NO_HOME;
         }
-        long hash = computeHash(device.getHomeId());
-        int unitIndex = unitIndexByHomeHash.get(hash);
-        if (unitIndex >= 0) {
-            return units.get(unitIndex);
+        int earlierIndex = homeIndexByHash.putIfAbsent(computeHash(homeId), homeUnits.size());
+        if (earlierIndex != NO_HOME) {
+            return earlierIndex;
         }
-        Unit enrolled = findEnrolledUnit(() -> directory.findHomeDevices(List.of(device.getHomeId())));
-        if (enrolled != null) {
-            unitIndexByHomeHash.put(hash, enrolled.index);
-        }
-        return enrolled;
+        homeUnits.add(findEnrolledUnit(() -> directory.findHomeDevices(List.of(homeId))));
+        return homeUnits.size() - 1;
     }
 
-    /** Makes {@code unit} that of the device's home, unless {@code homeUnit} has precedence. */
-    private void offerHomeUnit(DeviceRecord device, @Nullable Unit homeUnit, Unit unit) {
-        if (!device.getHomeId().isEmpty() && (homeUnit == null || unit.kind.compareTo(homeUnit.kind) < 0)) {
-            unitIndexByHomeHash.put(computeHash(device.getHomeId()), unit.index);
+    /** Makes {@code unit} that of the home, unless its present one has precedence. */
+    private void offerHomeUnit(int homeIndex, Unit unit) {
+        if (homeIndex != NO_HOME) {
+            Unit present = homeUnits.get(homeIndex);
+            if (present == null || unit.kind.compareTo(present.kind) < 0) {
+                homeUnits.set(homeIndex, unit);
+            }
         }
     }
 
     /** A new group follows its first member with an enrolled home, or else its first member. */
-    private Unit findGroupUnit(DeviceRecord device, Unit memberUnit) {
+    private Unit findGroupUnit(VendorGroup group, Unit memberUnit) {
         Unit unit = unitsByGroup.computeIfAbsent(
-                getGroup(device),
-                group -> createUnit(
+                group,
+                _ -> createUnit(
                         Kind.VENDOR_GROUP,
                         requireNonNullElse(
                                 findEnrolledUnit(
@@ -192,13 +201,14 @@ final class CellPlacement {
         return unit;
     }
 
-    private Unit findSubstationUnit(DeviceRecord device) {
-        if (device.getSubstation().isEmpty()) {
-            long hash = computeHash(device.getHomeId().isEmpty() ? device.getDeviceId() : device.getHomeId());
+    private Unit findSubstationUnit(RecordColumns devices, int position) {
+        if (devices.getSubstation(position).isEmpty()) {
+            String homeId = devices.getHomeId(position);
+            long hash = computeHash(homeId.isEmpty() ? devices.getDeviceId(position) : homeId);
             return unitsByBucket.computeIfAbsent(Math.floorMod(hash, BUCKET_COUNT), _ -> createUnit(Kind.BUCKET, null));
         }
         return unitsBySubstation.computeIfAbsent(
-                device.getSubstation(),
+                devices.getSubstation(position),
                 substation -> createUnit(
                         Kind.SUBSTATION,
                         findEnrolledUnit(
@@ -224,10 +234,6 @@ final class CellPlacement {
     private Unit createUnit(Kind kind, @Nullable Unit parent) {
         units.add(new Unit(units.size(), kind, parent));
         return units.getLast();
-    }
-
-    private static VendorGroup getGroup(DeviceRecord device) {
-        return VendorGroups.createGroup(device.getConnector(), device.getVendorGroup());
     }
 
     private static long computeHash(String id) {

@@ -8,14 +8,18 @@ import io.gridshed.files.csv.CsvReader;
 import io.gridshed.proto.cell.Restriction;
 import io.gridshed.registry.device.IdentifierColumn;
 import io.gridshed.registry.device.IntColumn;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Refuses a device file that names a device twice, or has a second spelling of an identifier. */
 final class DeviceIdentifierCheck {
     private static final int MAX_LABEL_COUNT = 1_000_000;
+    private static final int MIN_PARALLEL_ROW_COUNT = 2000;
 
     private final CsvReader reader;
     private final DeviceDirectory directory;
@@ -34,14 +38,27 @@ final class DeviceIdentifierCheck {
         feeders = new SpellingCheck(reader, IdentifierColumn.FEEDER);
     }
 
-    /** Compares {@code rows} with each other and with all earlier rows, and throws the defect with the lowest line number. */
-    void checkRows(DeviceRows rows) {
-        Optional<RowDefect> defect = Stream.of(
-                        findRepeatedEnrolledDevice(rows),
-                        deviceIds.addIds(rows.newDeviceIds, /* isUnique= */ true, Integer.MAX_VALUE),
-                        homeIds.addIds(rows.newHomeIds, /* isUnique= */ false, Integer.MAX_VALUE),
-                        substations.addIds(rows.newSubstations, /* isUnique= */ false, MAX_LABEL_COUNT),
-                        feeders.addIds(rows.newFeeders, /* isUnique= */ false, MAX_LABEL_COUNT))
+    /**
+     * Compares {@code rows} with each other and with all earlier rows, and throws the defect with the lowest line number. Each
+     * column's check mostly waits for cache misses in a table of its own, so those of a large block run in parallel.
+     *
+     * @param otherTask runs beside the checks, and ends before this method does
+     */
+    void checkRows(DeviceRows rows, Runnable otherTask) {
+        List<Supplier<Optional<RowDefect>>> tasks = List.of(
+                () -> findRepeatedEnrolledDevice(rows),
+                () -> deviceIds.addIds(rows.newDeviceIds, /* isUnique= */ true, Integer.MAX_VALUE),
+                () -> homeIds.addIds(rows.newHomeIds, /* isUnique= */ false, Integer.MAX_VALUE),
+                () -> substations.addIds(rows.newSubstations, /* isUnique= */ false, MAX_LABEL_COUNT),
+                () -> feeders.addIds(rows.newFeeders, /* isUnique= */ false, MAX_LABEL_COUNT),
+                () -> {
+                    otherTask.run();
+                    return Optional.empty();
+                });
+        Optional<RowDefect> defect = StreamSupport.stream(
+                        tasks.spliterator(),
+                        Arrays.stream(rows.rowCountByChange).sum() >= MIN_PARALLEL_ROW_COUNT)
+                .map(Supplier::get)
                 .flatMap(Optional::stream)
                 .min(Comparator.comparingInt(RowDefect::lineNumber));
         if (defect.isPresent()) {

@@ -87,8 +87,11 @@ public final class DeviceImporter {
         if (!importPermit.tryAcquire()) {
             throw ProblemType.OVERLOADED.createException("Another import is running on this node");
         }
-        try (var staged =
-                new StagedImport(context.openTemporaryFile(), context::openStagingStream, replica.getCellMap())) {
+        try (var staged = new StagedImport(
+                context.openTemporaryFile(),
+                context::openStagingStream,
+                replica.getCellMap(),
+                replica.readState(CenterState::getDirectory))) {
             if (replica.getCellMap().hasSplitRegion()) {
                 replica.requireVersion7("A region of several cells");
             }
@@ -108,7 +111,6 @@ public final class DeviceImporter {
                         reader,
                         programs,
                         context.config().connectors(),
-                        replica.readState(CenterState::getDirectory),
                         () -> ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
             }
             var run = new ImportRun(staged, lifecycle);

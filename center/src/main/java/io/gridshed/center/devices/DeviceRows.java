@@ -33,17 +33,17 @@ final class DeviceRows {
         final List<PackedRecords.Encoder> changedRecords = new ArrayList<>();
         int rowCount;
 
-        void addRecord(DeviceRecord device) {
+        /** Returns the encoder for the next record. */
+        PackedRecords.Encoder getEncoder() {
             if (changedRecords.isEmpty() || changedRecords.getLast().getRecordCount() == MAX_PACKED_RECORD_COUNT) {
                 changedRecords.add(new PackedRecords.Encoder());
             }
-            changedRecords.getLast().addRecord(device);
+            return changedRecords.getLast();
         }
     }
 
     final Map<String, RowGroup> rowsByCell = new HashMap<>();
     final Map<String, RowGroup> unplacedRowsByRegion = new HashMap<>();
-    final ListMultimap<String, DeviceRecord> unplacedDevicesByRegion = ArrayListMultimap.create();
 
     /** The enrolled devices of regions with several cells that get another home or vendor's group. */
     final ListMultimap<String, DeviceRecord> regroupedDevicesByCell = ArrayListMultimap.create();
@@ -81,14 +81,13 @@ final class DeviceRows {
 
     void addUnplacedRow(String region, DeviceRecord device) {
         addRow(unplacedRowsByRegion.computeIfAbsent(region, _ -> new RowGroup()), device, Change.NEW);
-        unplacedDevicesByRegion.put(region, device);
     }
 
     private void addRow(RowGroup rows, DeviceRecord device, Change change) {
         rows.rowCount++;
         rowCountByChange[change.ordinal()]++;
         if (change != Change.UNCHANGED) {
-            rows.addRecord(device);
+            rows.getEncoder().addRecord(device);
         }
     }
 }

@@ -1,12 +1,14 @@
 package io.gridshed.center.devices;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.DeviceDirectory;
-import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.ReleaseDevices;
 import io.gridshed.proto.center.OperatorRequest;
+import io.gridshed.registry.device.RecordColumns;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,19 +33,20 @@ final class MovePlanner {
 
     private void placeDevices(RoaringBitmap devices) {
         var placement = new CellPlacement(directory, cells);
-        Map<Integer, DeviceRecord> arrivals = new HashMap<>();
+        List<Integer> arrivals = new ArrayList<>();
         for (int index : devices) {
             String cell = directory.getFinalRegion(index);
             if (cells.contains(cell)) {
                 cellByDeviceIndex.put(index, cell);
             } else {
-                DeviceRecord device = directory.getRecord(index);
-                arrivals.put(index, device);
-                placement.addDevice(device);
+                arrivals.add(index);
             }
         }
+        placement.addDevices(RecordColumns.copyOf(Lists.transform(arrivals, directory::getRecord)));
         placement.assignCells();
-        arrivals.forEach((index, device) -> cellByDeviceIndex.put(index, placement.findCell(device)));
+        for (int number = 0; number < arrivals.size(); number++) {
+            cellByDeviceIndex.put(arrivals.get(number), cells.get(placement.findCellIndex(number)));
+        }
     }
 
     /** Sets the move of {@code deviceIds}, which may be a part of the whole. The state machine refuses an unknown one. */

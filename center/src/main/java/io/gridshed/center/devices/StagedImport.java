@@ -1,9 +1,6 @@
 package io.gridshed.center.devices;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.protobuf.ByteString;
 import io.gridshed.center.imports.ConcurrentSpellingCheck;
 import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.client.config.CellMap;
@@ -15,7 +12,6 @@ import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.Restriction;
 import io.gridshed.proto.cell.RestrictionKind;
 import io.gridshed.proto.center.DeviceBatch;
-import io.gridshed.registry.device.PackedRecords;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,7 +49,8 @@ final class StagedImport implements Closeable {
     private final BatchCollector unplacedBatches =
             new BatchCollector(batch -> writeBatch(batch, /* isPlaced= */ false));
     private final BatchCollector placedBatches = new BatchCollector(readyBatches::add);
-    private final Map<String, CellPlacement> placementsByRegion = new TreeMap<>();
+    private final DeviceDirectory directory;
+    private final PlacedRows placedRows;
     private final Set<String> cells = new TreeSet<>();
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
@@ -71,8 +68,12 @@ final class StagedImport implements Closeable {
      * @param file empty; this object closes it
      * @param openOutput returns the stream that writes {@code file}
      */
-    StagedImport(SeekableByteChannel file, Function<SeekableByteChannel, OutputStream> openOutput, CellMap cellMap) {
-        this(file, openOutput, cellMap, Runtime.getRuntime().maxMemory() / 2);
+    StagedImport(
+            SeekableByteChannel file,
+            Function<SeekableByteChannel, OutputStream> openOutput,
+            CellMap cellMap,
+            DeviceDirectory directory) {
+        this(file, openOutput, cellMap, directory, Runtime.getRuntime().maxMemory() / 2);
     }
 
     /** @param maxIdentifierBytes the heap that the check of the file's identifiers may take */
@@ -80,7 +81,10 @@ final class StagedImport implements Closeable {
             SeekableByteChannel file,
             Function<SeekableByteChannel, OutputStream> openOutput,
             CellMap cellMap,
+            DeviceDirectory directory,
             long maxIdentifierBytes) {
+        this.directory = directory;
+        placedRows = new PlacedRows(cellMap, directory);
         this.cellMap = cellMap;
         this.file = file;
         output = openOutput.apply(file);
@@ -92,7 +96,6 @@ final class StagedImport implements Closeable {
             CsvReader reader,
             Set<String> programs,
             List<ConnectorConfig> connectors,
-            DeviceDirectory directory,
             Supplier<Stream<Restriction>> restrictions)
             throws IOException {
         Supplier<Predicate<DeviceRecord>> isExempt = Suppliers.memoize(() -> indexExemptions(restrictions.get()));
@@ -108,22 +111,19 @@ final class StagedImport implements Closeable {
         var identifiers = new DeviceIdentifierCheck(reader, directory);
         Map<String, MarkerCounts> markerCountsByName = new LinkedHashMap<>();
         ParallelCsvParser.parseBlocks(reader, block -> new DeviceFileParser(block, registry).parseRows(), rows -> {
-            identifiers.checkRows(rows);
+            identifiers.checkRows(rows, () -> placedRows.addRows(rows));
             if (rows.defect != null) {
                 throw rows.defect;
             }
-            addRows(rows, directory);
+addRows(rows);
             rows.markerCountsByName.forEach(
                     (name, counts) -> markerCountsByName.merge(name, counts, MarkerCounts::addCounts));
+
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
             }
-            if (identifiers.getHeapBytes()
-                            + placementsByRegion.values().stream()
-                                    .mapToLong(CellPlacement::getHeapBytes)
-                                    .sum()
-                    > maxIdentifierBytes) {
+            if (identifiers.getHeapBytes() + placedRows.getHeapBytes() > maxIdentifierBytes) {
                 throw reader.createError(
                         rows.lastLineNumber,
                         "the new identifiers up to this line need more than %d bytes of this node's heap; split the file"
@@ -137,7 +137,7 @@ final class StagedImport implements Closeable {
         MarkerCounts.checkColumns(reader, markerCountsByName);
         cellBatches.flushBatches();
         unplacedBatches.flushBatches();
-        placementsByRegion.values().forEach(CellPlacement::assignCells);
+        placedRows.assignCells();
 
         file.position(0);
     }
@@ -172,16 +172,7 @@ final class StagedImport implements Closeable {
     }
 
     private void placeDevices(DeviceBatch unplaced) throws IOException {
-        CellPlacement placement = requireNonNull(placementsByRegion.get(unplaced.getRegion()));
-        Map<String, DeviceRows.RowGroup> rowsByCell = new TreeMap<>();
-        for (ByteString packed : unplaced.getPackedDevicesList()) {
-            for (DeviceRecord device : PackedRecords.decodeRecords(packed)) {
-                rowsByCell
-                        .computeIfAbsent(placement.findCell(device), _ -> new DeviceRows.RowGroup())
-                        .addRecord(device);
-            }
-        }
-        for (var rows : rowsByCell.entrySet()) {
+        for (var rows : placedRows.divideBatch(unplaced).entrySet()) {
             cells.add(rows.getKey());
             placedBatches.addRows(rows.getKey(), rows.getValue());
         }
@@ -238,7 +229,7 @@ final class StagedImport implements Closeable {
         file.close();
     }
 
-    private void addRows(DeviceRows rows, DeviceDirectory directory) throws IOException {
+    private void addRows(DeviceRows rows) throws IOException {
         releasingRegions.addAll(rows.releasingRegions);
         knownDevices.addN(rows.directoryIndexes.elements(), 0, rows.directoryIndexes.size());
         Arrays.setAll(rowCountByChange, change -> rowCountByChange[change] + rows.rowCountByChange[change]);
@@ -247,18 +238,13 @@ final class StagedImport implements Closeable {
             rowCountByRegion.merge(cellMap.getRegion(group.getKey()), (long) group.getValue().rowCount, Long::sum);
             cellBatches.addRows(group.getKey(), group.getValue());
         }
-        rows.regroupedDevicesByCell.forEach((cell, device) ->
-                getPlacement(cellMap.getRegion(cell), directory).addUpdatedDevice(device, cell));
+
         for (var group : rows.unplacedRowsByRegion.entrySet()) {
             String region = group.getKey();
             rowCountByRegion.merge(region, (long) group.getValue().rowCount, Long::sum);
-            rows.unplacedDevicesByRegion.get(region).forEach(getPlacement(region, directory)::addDevice);
+
             unplacedBatches.addRows(region, group.getValue());
         }
-    }
-
-    private CellPlacement getPlacement(String region, DeviceDirectory directory) {
-        return placementsByRegion.computeIfAbsent(region, _ -> new CellPlacement(directory, cellMap.listCells(region)));
     }
 
     private void writeBatch(BatchCollector.Batch batch, boolean isPlaced) throws IOException {

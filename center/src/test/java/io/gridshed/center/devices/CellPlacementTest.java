@@ -10,12 +10,13 @@ import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.DeviceBatch;
+import io.gridshed.registry.device.RecordColumns;
 import io.gridshed.registry.results.ResultVersionChains;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,12 +68,11 @@ class CellPlacementTest {
     void followsTheHomeThatTheSameFileGivesAnEnrolledDevice() {
         enrollDevices("c", createDevice("d1", "h1", "s1", ""));
         var placement = new CellPlacement(state.getDirectory(), CELLS);
-        DeviceRecord device = createDevice("new", "h2", "s2", "");
-        placement.addDevice(device);
+        placement.addDevices(RecordColumns.copyOf(List.of(createDevice("new", "h2", "s2", ""))));
         placement.addUpdatedDevice(createDevice("d1", "h2", "s1", ""), "c");
         placement.assignCells();
 
-        assertThat(placement.findCell(device)).isEqualTo("c");
+        assertThat(CELLS.get(placement.findCellIndex(0))).isEqualTo("c");
     }
 
     @ParameterizedTest
@@ -121,9 +121,12 @@ class CellPlacementTest {
 
     private List<String> placeDevices(DeviceRecord... devices) {
         var placement = new CellPlacement(state.getDirectory(), CELLS);
-        Arrays.stream(devices).forEach(placement::addDevice);
+        placement.addDevices(RecordColumns.copyOf(List.of(devices)));
         placement.assignCells();
-        return Arrays.stream(devices).map(placement::findCell).toList();
+        return IntStream.range(0, devices.length)
+                .map(placement::findCellIndex)
+                .mapToObj(CELLS::get)
+                .toList();
     }
 
     private Decision enrollDevices(String cell, DeviceRecord... devices) {

@@ -342,6 +342,7 @@ class DeviceFileParserTest {
                                 StandardOpenOption.DELETE_ON_CLOSE),
                         Channels::newOutputStream,
                         CellMap.ofSingleCells(List.of("north")),
+                        new CenterState(new ResultVersionChains()).getDirectory(),
                         maxIdentifierBytes)) {
             staged.stageRows(
                     reader,
@@ -349,7 +350,6 @@ class DeviceFileParserTest {
                     List.of(
                             new ConnectorConfig("chargers", "ocpp", null, null),
                             new ConnectorConfig("acme", "vendor_cloud", null, null)),
-                    new CenterState(new ResultVersionChains()).getDirectory(),
                     Stream::empty);
             List<DeviceRecord> devices = new ArrayList<>();
             for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {

@@ -51,6 +51,10 @@ public final class IdBuffer {
         offsets[count] = offset + length;
     }
 
+    byte[] getIdBytes(int index) {
+        return Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]);
+    }
+
     byte[] getBackingArray() {
         return bytes;
     }

@@ -122,6 +122,20 @@ public final class PackedRecords {
                     table.getFormerGroups().listGroups(deviceIndex));
         }
 
+        /** Adds one of {@code records} without creating it. */
+        public void copyRecord(RecordColumns records, int position) {
+            int mask = 0;
+            for (int field = 0; field < VALUE_COUNT; field++) {
+                int value = records.values[field][position];
+                mask |= setValue(field, isLabel(field) ? addLabel(records.getLabel(value)) : value);
+            }
+            writeRecord(
+                    mask,
+                    records.deviceIds.getIdBytes(position),
+                    records.homeIds.getIdBytes(position),
+                    records.listFormerGroups(position));
+        }
+
         private void writeRecord(int changeMask, byte[] deviceId, byte[] homeId, List<VendorGroup> formerGroups) {
             int maxByteCount = MAX_RECORD_BYTES + formerGroups.size() * MAX_GROUP_BYTES;
             if (output.remaining() < maxByteCount) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.RandomAccess;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Device records by column, which a {@link DeviceTable} appends without an object for each. */
 public final class RecordColumns extends AbstractList<DeviceRecord> implements RandomAccess {
@@ -74,6 +75,9 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
     /** By position, for the few records that have any. */
     final Int2ObjectMap<List<VendorGroup>> formerGroups = new Int2ObjectOpenHashMap<>();
 
+    /** The decoded {@link #labels}, each from its first use on. */
+    private @Nullable String[] labelTexts = {};
+
     RecordColumns() {
         labels.addId("");
     }
@@ -124,6 +128,23 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
                 .setKeyGeneration(values[KEY_GENERATION][position])
                 .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN][position] != 0)
                 .build();
+    }
+
+    public String getDeviceId(int position) {
+        return deviceIds.getId(position);
+    }
+
+    public String getHomeId(int position) {
+        return homeIds.getId(position);
+    }
+
+    public String getSubstation(int position) {
+        return getLabel(values[SUBSTATION][position]);
+    }
+
+    public @Nullable VendorGroup findVendorGroup(int position) {
+        int name = values[VENDOR_GROUP][position];
+        return name == 0 ? null : VendorGroups.createGroup(getLabel(values[CONNECTOR][position]), getLabel(name));
     }
 
     List<VendorGroup> listFormerGroups(int position) {
@@ -188,7 +209,15 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
         }
     }
 
-    private String getLabel(int index) {
-        return index == 0 ? "" : labels.getId(index);
+    String getLabel(int index) {
+        if (index >= labelTexts.length) {
+            labelTexts = new String[labels.getCount()];
+        }
+        String text = labelTexts[index];
+        if (text == null) {
+            text = labels.getId(index);
+            labelTexts[index] = text;
+        }
+        return text;
     }
 }
