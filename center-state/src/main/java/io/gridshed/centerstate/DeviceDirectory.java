@@ -29,7 +29,6 @@ import io.gridshed.registry.device.VendorGroups;
 import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.registry.format.StateVersion;
 import io.gridshed.registry.store.MemoryRecordStore;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -56,6 +55,9 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * time.
  */
 public final class DeviceDirectory {
+    /** A sample of this many devices gives the ratio of homes to devices within 1%. */
+    private static final int HOME_SAMPLE_DEVICE_COUNT = 20_000;
+
     /** {@link DeviceField#IS_OWNED} is 1 unless the device was removed. */
     private final DeviceTable table;
 
@@ -167,6 +169,11 @@ public final class DeviceDirectory {
     /** Returns {@code deviceIds}, followed by their other enrolled spellings. Call it without the state's lock. */
     public List<String> listDeviceSpellings(List<String> deviceIds) {
         return table.listDeviceSpellings(deviceIds);
+    }
+
+    /** Prepares the lookups of spellings. Call it without the state's lock. */
+    public void indexSpellings() {
+        table.indexSpellings();
     }
 
     /** Returns the indexes of those of {@code deviceIds} that are in the directory. */
@@ -283,32 +290,27 @@ public final class DeviceDirectory {
                 .sum();
     }
 
-    /** Returns the number of devices by region, from a sample of bounded size. */
-    public Map<String, Double> estimateDeviceCounts() {
-        int deviceCount = getDeviceCount();
-        int stride = 1 + deviceCount / 10_000;
-        Map<String, Double> counts = new TreeMap<>();
-        for (int first = 0; first + stride <= deviceCount; first += stride) {
-            counts.merge(
-                    getFinalRegion(first + Math.floorMod(HashCommon.murmurHash3(first), stride)),
-                    (double) stride,
-                    Double::sum);
-        }
-        return counts;
-    }
-
-    /** Visits each of the region's devices in {@code scope}. */
+    /** Measures the region's devices in {@code scope}. Unless the scope has labels, a large region is sampled. */
     public HomeSizes measureHomeSizes(String region, EventScope scope) {
-        return new HomeSizes(table, findMatchingDevices(region, scope));
+        int stride = countDevices(region) / HOME_SAMPLE_DEVICE_COUNT;
+        if (stride < 2 || ScopeRecords.hasLabels(scope)) {
+            return new HomeSizes(table, filterByTypeAndProgram(findScopeDevices(region, scope), scope), 1);
+        }
+        int locationIndex = locations.indexOf(createOwnedLocation(region));
+        RoaringBitmap sample = Bitmaps.filterBitmap(
+                table.sampleHomeDevices(stride), index -> locationIndexes.getValue(index) == locationIndex);
+        return new HomeSizes(table, filterByTypeAndProgram(sample, scope), stride);
     }
 
     /** Returns whether the region owns a device in {@code scope}. It may scan. */
     public boolean hasScopeDevices(String region, EventScope scope) {
-        return !findMatchingDevices(region, scope).isEmpty();
+        return countDevices(region) > 0
+                && !filterByTypeAndProgram(findScopeDevices(region, scope), scope)
+                        .isEmpty();
     }
 
-    private RoaringBitmap findMatchingDevices(String region, EventScope scope) {
-        RoaringBitmap devices = findScopeDevices(region, scope);
+    private RoaringBitmap filterByTypeAndProgram(RoaringBitmap candidates, EventScope scope) {
+        RoaringBitmap devices = candidates;
         if (scope.getDeviceTypesCount() > 0) {
             devices = Bitmaps.filterBitmap(
                     devices,
@@ -438,9 +440,10 @@ public final class DeviceDirectory {
                 table.captureParts()
                         .map(part ->
                                 SnapshotRecord.newBuilder().setDevicePage(part).build()),
-                IntStream.range(0, locations.size())
-                        .mapToObj(locationIndex -> SnapshotRecord.newBuilder()
-                                .setDeviceGroup(createGroup(locationIndex, indexes, deviceCount))
+                Stream.of(List.copyOf(locations))
+                        .flatMap(captured -> createGroups(captured, indexes, deviceCount))
+                        .map(group -> SnapshotRecord.newBuilder()
+                                .setDeviceGroup(group)
                                 .build()));
     }
 
@@ -460,26 +463,26 @@ public final class DeviceDirectory {
         RoaringBitmap devices = Bitmaps.decodeBitmap(group.getDevices());
         deviceCounts.add(new AtomicInteger(devices.getCardinality()));
         locations.add(new Location(group.getRegion(), group.getOwnership(), group.getDestinationRegion()));
-        for (int index : devices) {
-            locationIndexes.setValue(index, locations.size() - 1);
-        }
+        int locationIndex = locations.size() - 1;
+        devices.forEach((int index) -> locationIndexes.setValue(index, locationIndex));
     }
 
-    private DeviceGroup createGroup(int locationIndex, IntColumn indexes, int deviceCount) {
-        RoaringBitmapWriter<RoaringBitmap> devices =
-                RoaringBitmapWriter.writer().runCompress(false).get();
+    private static Stream<DeviceGroup> createGroups(List<Location> locations, IntColumn indexes, int deviceCount) {
+        List<RoaringBitmapWriter<RoaringBitmap>> writers = locations.stream()
+                .map(_ -> RoaringBitmapWriter.writer().runCompress(false).get())
+                .toList();
         for (int index = 0; index < deviceCount; index++) {
-            if (indexes.getValue(index) == locationIndex) {
-                devices.add(index);
-            }
+            writers.get(indexes.getValue(index)).add(index);
         }
-        Location location = locations.get(locationIndex);
-        return DeviceGroup.newBuilder()
-                .setRegion(location.region())
-                .setOwnership(location.ownership())
-                .setDestinationRegion(location.destinationRegion())
-                .setDevices(Bitmaps.encodeBitmap(devices.get()))
-                .build();
+        return Streams.zip(
+                locations.stream(),
+                writers.stream(),
+                (location, devices) -> DeviceGroup.newBuilder()
+                        .setRegion(location.region())
+                        .setOwnership(location.ownership())
+                        .setDestinationRegion(location.destinationRegion())
+                        .setDevices(Bitmaps.encodeBitmap(devices.get()))
+                        .build());
     }
 
     private int addLocation(Location location) {

@@ -5,6 +5,7 @@ import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.devices.CustomerService;
 import io.gridshed.center.events.ApprovalService;
 import io.gridshed.center.events.TelemetrySampler;
+import io.gridshed.center.exemptions.SpellingIndexer;
 import io.gridshed.center.feed.FeedService;
 import io.gridshed.center.log.CenterPacing;
 import io.gridshed.center.log.CenterReplica;
@@ -108,6 +109,7 @@ public final class CenterNode {
             TaskRunner tasks = context.createTaskRunner();
             closer.register(tasks::close);
             tasks.startTask("warm-up", () -> WarmUp.warmUpEventPath(context, links));
+            tasks.repeatTask("spelling-index", SpellingIndexer.INTERVAL, new SpellingIndexer(replica)::updateIndex);
         }
         registerMetrics(context, services.regions());
         CenterResults results = CenterResults.startResults(

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.centerstate.RampShares;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.proto.center.CenterEntry;
@@ -25,11 +26,10 @@ public record RampShareRebalancer(Supplier<ClusterConfig> getConfig, CenterRepli
 
     /** Returns each region's share in watts per minute, by its present devices. */
     public Map<String, Long> proposeShares(CenterSettings settings) {
-        Map<String, Double> deviceCounts =
-                replica.readState(CenterState::getDirectory).estimateDeviceCounts();
+        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
         return RampShares.splitLimit(
                 RegionViews.toWatts(settings.maxRampMwPerMinute()),
-                Maps.toMap(getConfig.get().getCellNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
+                Maps.toMap(getConfig.get().getCellNames(), cell -> (double) directory.countDevices(cell)));
     }
 
     /** Returns the events that accept a revision, or none unless this node is the leader. */

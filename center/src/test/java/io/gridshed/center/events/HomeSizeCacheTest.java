@@ -19,7 +19,7 @@ class HomeSizeCacheTest {
     void reusesOnlyARecentScanOfALargeScope(long deviceCount, int ageSeconds, int expectedScanCount) {
         var cache = new HomeSizeCache(() -> nowNanos, (_, _) -> {
             scanCount++;
-            return new HomeSizes(new DeviceTable(), RoaringBitmap.bitmapOfRange(0, deviceCount));
+            return new HomeSizes(new DeviceTable(), RoaringBitmap.bitmapOfRange(0, deviceCount), 1);
         });
 
         cache.getSizes("north", EventScope.getDefaultInstance());

@@ -141,7 +141,7 @@ public final class DeviceIdTable {
         return BitSet.valueOf(words);
     }
 
-    private static void forEachBlock(int idCount, BiConsumer<Integer, Integer> action) {
+    static void forEachBlock(int idCount, BiConsumer<Integer, Integer> action) {
         IntStream blocks = IntStream.range(0, Math.ceilDiv(idCount, BLOCK_SIZE));
         (idCount < MIN_PARALLEL_COUNT ? blocks : blocks.parallel())
                 .forEach(block -> action.accept(block * BLOCK_SIZE, Math.min(idCount, (block + 1) * BLOCK_SIZE)));
@@ -266,9 +266,14 @@ public final class DeviceIdTable {
         return pageIndex;
     }
 
+    /** Returns the smallest table that is at most three quarters full with {@code idCount} and one more identifier. */
+    static AtomicIntegerArray createSlots(int idCount) {
+        return new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(Math.max(16, idCount + idCount / 3 + 2)));
+    }
+
     /** Replaces the slots with a table that has room for another identifier. */
     void rebuildSlots() {
-        var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(Math.max(16, count + count / 3 + 2)));
+        AtomicIntegerArray newSlots = createSlots(count);
         forEachBlock(count, (firstIndex, endIndex) -> insertConcurrently(newSlots, firstIndex, endIndex));
         slots = newSlots;
     }

@@ -17,6 +17,7 @@ import io.gridshed.proto.cell.VendorGroup;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.registry.store.MemoryRecordStore;
 import io.gridshed.registry.store.RecordStore;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -262,6 +263,30 @@ public final class DeviceTable {
                 ids,
                 other -> isOwned(deviceIds.findIndex(other)),
                 id -> isExact(deviceIds.findIndex(id), EXACT_DEVICE_ID));
+    }
+
+    /** Does the work that the next lookup of spellings would begin with. Not for the apply thread. */
+    public void indexSpellings() {
+        homeSpellings.updateIndex();
+        deviceSpellings.updateIndex();
+    }
+
+    /** Returns the devices of one in {@code stride} homes, and as many of those that have no home, without a scan. */
+    public RoaringBitmap sampleHomeDevices(int stride) {
+        int deviceCount = publishedCount;
+        RoaringBitmap homes = RoaringBitmap.bitmapOf(
+                streamSample(homeIds.getCount(), stride).map(index -> index + 1).toArray());
+        RoaringBitmap devices = homeIndex.findDevices(homes).selectRange(0, deviceCount);
+        streamSample(deviceCount, stride)
+                .filter(index -> getValue(DeviceField.HOME, index) == 0)
+                .forEach(devices::add);
+        return devices;
+    }
+
+    /** The offsets within the strides vary, since a file may repeat a pattern. */
+    private static IntStream streamSample(int count, int stride) {
+        return IntStream.range(0, count / stride)
+                .map(block -> block * stride + Math.floorMod(HashCommon.murmurHash3(block), stride));
     }
 
     private boolean isExact(int deviceIndex, int bit) {

@@ -10,15 +10,16 @@ public final class HomeSizes {
     private final int deviceCount;
 
     /** A device without a {@code home_id} counts as a home of its own. */
-    public HomeSizes(DeviceTable table, RoaringBitmap devices) {
+    /** @param weight how many homes each home of {@code devices} stands for */
+    public HomeSizes(DeviceTable table, RoaringBitmap devices, int weight) {
         int[] homes = devices.toArray();
         Arrays.setAll(homes, i -> table.getValue(DeviceField.HOME, homes[i]));
         Arrays.sort(homes);
-        deviceCount = homes.length;
+        deviceCount = weight * homes.length;
         int start = 0;
-        for (int end = 1; end <= deviceCount; end++) {
-            if (end == deviceCount || homes[start] == 0 || homes[end] != homes[start]) {
-                homeCountsBySize.addTo(end - start, 1);
+        for (int end = 1; end <= homes.length; end++) {
+            if (end == homes.length || homes[start] == 0 || homes[end] != homes[start]) {
+                homeCountsBySize.addTo(end - start, weight);
                 start = end;
             }
         }
