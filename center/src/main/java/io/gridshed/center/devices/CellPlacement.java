@@ -1,5 +1,6 @@
 package io.gridshed.center.devices;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -133,8 +134,12 @@ final class CellPlacement {
         return (long) BYTES_PER_HOME * homeUnits.size() + (long) Integer.BYTES * deviceLinks.size();
     }
 
-    /** Call it once, after the last device is added. */
-    void assignCells() {
+    /**
+ * Call it once, after the last device is added.
+ *
+ * @param closedCells empty cells that stay empty, but not all cells
+ */
+void assignCells(Set<String> closedCells) {
         homeIndexByHash.clear();
         homeIndexByHash.trim();
         // A parent precedes its child.
@@ -144,7 +149,7 @@ final class CellPlacement {
                 unit.parent.deviceCount += unit.deviceCount;
             }
         }
-        List<Unit> cellUnits = units.subList(0, cells.size());
+        List<Unit> cellUnits = units.subList(0, cells.size()).stream().filter(unit -> !closedCells.contains(cells.get(unit.index))).toList();
         Comparator<Unit> bySize = Comparator.comparingLong(unit -> unit.deviceCount);
         for (Unit unit : units.stream()
                 .filter(unit -> unit.parent == null && unit.kind != Kind.ENROLLED)

@@ -124,7 +124,8 @@ public final class DeviceImporter {
                         .setStartSequence(auditSequence)
                         .setCaller(caller.principal() + " " + caller.requestId())
                         .build();
-                replica.awaitArchived(ArchiveScope.NEW_WRITE);
+                staged.placeDevices(cells -> UnannouncedCells.findCells(replica, cells));
+replica.awaitArchived(ArchiveScope.NEW_WRITE);
                 run.commitFile(attempt, initialSequence);
             }
         } finally {

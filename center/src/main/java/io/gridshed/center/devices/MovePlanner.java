@@ -1,5 +1,6 @@
 package io.gridshed.center.devices;
 
+import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.center.log.CenterReplica;
@@ -27,11 +28,11 @@ final class MovePlanner {
         cells = replica.getCellMap().listCells(region);
         if (cells.size() > 1) {
             replica.requireVersion7("A region of several cells");
-            placeDevices(devices);
+            placeDevices(devices, UnannouncedCells.findCells(replica, cells));
         }
     }
 
-    private void placeDevices(RoaringBitmap devices) {
+    private void placeDevices(RoaringBitmap devices, Set<String> closedCells) {
         var placement = new CellPlacement(directory, cells);
         List<Integer> arrivals = new ArrayList<>();
         for (int index : devices) {
@@ -43,7 +44,7 @@ final class MovePlanner {
             }
         }
         placement.addDevices(RecordColumns.copyOf(Lists.transform(arrivals, directory::getRecord)));
-        placement.assignCells();
+        placement.assignCells(closedCells);
         for (int number = 0; number < arrivals.size(); number++) {
             cellByDeviceIndex.put(arrivals.get(number), cells.get(placement.findCellIndex(number)));
         }

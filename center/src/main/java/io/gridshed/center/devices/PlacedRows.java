@@ -1,5 +1,7 @@
 package io.gridshed.center.devices;
 
+import java.util.function.Function;
+import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -39,9 +41,7 @@ final class PlacedRows {
     }
 
     /** Call it once, after the last row is added. */
-    void assignCells() {
-        placementsByRegion.values().forEach(CellPlacement::assignCells);
-    }
+    void assignCells(Function<List<String>, Set<String>> findClosedCells) { placementsByRegion.forEach((region, placement) -> placement.assignCells(findClosedCells.apply(cellMap.listCells(region)))); }
 
     /** Returns the rows of each cell. The batches of a region must come in the order of their rows. */
     Map<String, DeviceRows.RowGroup> divideBatch(DeviceBatch unplaced) {

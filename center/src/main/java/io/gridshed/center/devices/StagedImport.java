@@ -137,7 +137,7 @@ addRows(rows);
         MarkerCounts.checkColumns(reader, markerCountsByName);
         cellBatches.flushBatches();
         unplacedBatches.flushBatches();
-        placedRows.assignCells();
+        
 
         file.position(0);
     }
@@ -154,7 +154,10 @@ addRows(rows);
         return device -> deviceIds.contains(device.getDeviceId()) || homeIds.contains(device.getHomeId());
     }
 
-    /** Returns the next batch, whose region is a cell. */
+    /** Chooses the cells of the new devices. Call it before the first batch is read. */
+void placeDevices(Function<List<String>, Set<String>> findClosedCells) { placedRows.assignCells(findClosedCells); }
+
+/** Returns the next batch, whose region is a cell. */
     Optional<BatchCollector.Batch> readNextBatch() throws IOException {
         while (readyBatches.isEmpty() && !storedBatches.isEmpty()) {
             StoredBatch stored = storedBatches.removeFirst();
@@ -162,7 +165,7 @@ addRows(rows);
             if (stored.isPlaced()) {
                 readyBatches.add(new BatchCollector.Batch(content, stored.deviceCount()));
             } else {
-                placeDevices(content);
+                divideBatch(content);
             }
         }
         if (readyBatches.isEmpty()) {
@@ -171,7 +174,7 @@ addRows(rows);
         return Optional.ofNullable(readyBatches.poll()).map(this::completeBatch);
     }
 
-    private void placeDevices(DeviceBatch unplaced) throws IOException {
+    private void divideBatch(DeviceBatch unplaced) throws IOException {
         for (var rows : placedRows.divideBatch(unplaced).entrySet()) {
             cells.add(rows.getKey());
             placedBatches.addRows(rows.getKey(), rows.getValue());

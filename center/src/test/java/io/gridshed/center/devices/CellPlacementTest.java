@@ -1,5 +1,6 @@
 package io.gridshed.center.devices;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -70,7 +71,7 @@ class CellPlacementTest {
         var placement = new CellPlacement(state.getDirectory(), CELLS);
         placement.addDevices(RecordColumns.copyOf(List.of(createDevice("new", "h2", "s2", ""))));
         placement.addUpdatedDevice(createDevice("d1", "h2", "s1", ""), "c");
-        placement.assignCells();
+        placement.assignCells(Set.of());
 
         assertThat(CELLS.get(placement.findCellIndex(0))).isEqualTo("c");
     }
@@ -122,7 +123,7 @@ class CellPlacementTest {
     private List<String> placeDevices(DeviceRecord... devices) {
         var placement = new CellPlacement(state.getDirectory(), CELLS);
         placement.addDevices(RecordColumns.copyOf(List.of(devices)));
-        placement.assignCells();
+        placement.assignCells(Set.of());
         return IntStream.range(0, devices.length)
                 .map(placement::findCellIndex)
                 .mapToObj(CELLS::get)

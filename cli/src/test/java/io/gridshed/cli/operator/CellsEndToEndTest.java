@@ -235,7 +235,22 @@ class CellsEndToEndTest {
                 .isEqualTo(30);
     }
 
-    private Path writeDevices(String region, int firstIndex, int endIndex) throws IOException {
+    @Test
+@Order(8)
+void placesNoDeviceInACellThatACutOffSiblingDoesNotKnow() throws IOException {
+    stopCell("south");
+    cluster.runCli("region add-cell south --base-port", InProcessCluster.findFreePorts());
+    cluster.startSite("south-c");
+
+    runCommand("device import", writeDevices("south", 1000, 1100));
+    restartCells();
+    runUntilAcknowledged("device import", writeDevices("south", 1100, 1200));
+
+    assertThat(findCell("d1000")).isEqualTo("south");
+    assertThat(findCell("d1100")).isEqualTo("south-c");
+}
+
+private Path writeDevices(String region, int firstIndex, int endIndex) throws IOException {
         return Files.writeString(
                 directory.resolve("devices.csv"),
                 IntStream.range(firstIndex, endIndex)
