@@ -53,3 +53,12 @@ export function expandCells(status) {
 export function formatRegions(regions, cells = []) {
   return regions.join(", ") + (cells.length > 0 ? ` (${cells.length > 1 ? "cells" : "cell"} ${cells.join(", ")})` : "");
 }
+
+/**
+ * Returns the name of the cell that has signed a manifest.
+ *
+ * @param {{ region: string, cell?: string }} part
+ */
+export function getCellName({ region, cell }) {
+  return cell ?? region;
+}

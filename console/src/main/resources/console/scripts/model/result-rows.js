@@ -1,6 +1,7 @@
 /** @file The columns of a result's rows, and all rows of a version as CSV. */
 
 import { formatPercent } from "../core/format.js";
+import { getCellName } from "./cells.js";
 import {
   checkReachable,
   computeDifferenceWh,
@@ -159,7 +160,7 @@ export function fetchChangesAsCsv(context, base, version, reportProgress) {
  */
 async function fetchPagesAsCsv(context, pages, reportProgress, fetchRecords) {
   checkReachable(
-    pages.map(({ manifest }) => manifest.region),
+    pages.map(({ manifest }) => getCellName(manifest)),
     await context.monitor.fetchCutOffRegions(),
   );
   /** @type {BlobPart[]} */

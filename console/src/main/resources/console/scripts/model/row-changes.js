@@ -1,12 +1,13 @@
 /** @file Reads the devices whose rows differ between two versions of a result, and keeps the largest differences. */
 
 import { encodePath } from "../core/api.js";
+import { getCellName } from "./cells.js";
 
 /** @import { ApiClient } from "../core/api.js" */
 
 /**
  * @typedef {object} RowChanges
- * @property {(Api.RowChange & { region: string })[]} changes the largest in the pages read so far, largest first
+ * @property {(Api.RowChange & { region: string, cell?: string })[]} changes the largest in the pages read so far, largest first
  * @property {number} changeCount all in those pages
  * @property {number} readPageCount
  * @property {number} pageCount the pages of the regions whose version differs
@@ -50,9 +51,9 @@ export async function fetchRowChanges(api, base, version, previous) {
  * @param {Api.ResultVersion} version
  */
 export function listChangedPages(base, version) {
-  const baseManifests = new Map(base?.regions.map(({ manifest }) => [manifest.region, manifest]));
+  const baseManifests = new Map(base?.regions.map(({ manifest }) => [getCellName(manifest), manifest]));
   return version.regions.flatMap(({ manifest }) => {
-    const { version: baseVersion = 0, page_count: basePageCount = 0 } = baseManifests.get(manifest.region) ?? {};
+    const { version: baseVersion = 0, page_count: basePageCount = 0 } = baseManifests.get(getCellName(manifest)) ?? {};
     const length = baseVersion === manifest.version ? 0 : Math.max(manifest.page_count, basePageCount);
     return Array.from({ length }, (_, index) => ({ manifest, index, baseVersion }));
   });
@@ -65,7 +66,7 @@ export function listChangedPages(base, version) {
 export async function fetchPageChanges(api, { manifest, index, baseVersion }) {
   /** @type {Api.ResultResponsesChanges} */
   const page = await fetchRegionalPage(api, manifest, `${index}/changes?base_version=${baseVersion}`);
-  return page.changes.map((change) => ({ ...change, region: manifest.region }));
+  return page.changes.map((change) => ({ ...change, region: manifest.region, cell: manifest.cell }));
 }
 
 /**
@@ -79,9 +80,9 @@ export async function fetchPageChanges(api, { manifest, index, baseVersion }) {
  */
 export async function fetchRegionalPage(api, manifest, pagePath) {
   try {
-    return await api.readJson(`${getVersionPath(manifest)}/pages/${pagePath}`);
+    return await api.readJson(getVersionPath(manifest, `pages/${pagePath}`));
   } catch (error) {
-    throw new Error(`No rows from ${manifest.region}. ${/** @type {Error} */ (error).message}`);
+    throw new Error(`No rows from ${getCellName(manifest)}. ${/** @type {Error} */ (error).message}`);
   }
 }
 
@@ -110,9 +111,13 @@ export function listPages(regions) {
   );
 }
 
-/** @param {Api.RegionalManifest} manifest */
-export function getVersionPath(manifest) {
-  return encodePath`v1/events/${manifest.event_id}/results/regions/${manifest.region}/versions/${manifest.version}`;
+/**
+ * @param {Api.RegionalManifest} manifest
+ * @param {string} subpath encoded, and possibly with a query
+ */
+export function getVersionPath(manifest, subpath) {
+  const path = encodePath`v1/events/${manifest.event_id}/results/regions/${manifest.region}/versions/${manifest.version}/`;
+  return path + subpath + (manifest.cell ? `${subpath.includes("?") ? "&" : "?"}cell=${manifest.cell}` : "");
 }
 
 /**

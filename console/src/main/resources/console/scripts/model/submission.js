@@ -14,7 +14,9 @@ const CLOCK_MARGIN_MILLIS = 60_000;
 
 /** @param {Context} context */
 export function getAuditPath(context) {
-  return `v1/${context.isCenter ? "audit" : "local-actions"}?newest_first=true`;
+  return context.isCenter
+    ? "v1/audit?newest_first=true"
+    : `v1/local-actions?newest_first=true&cell=${context.session.site}`;
 }
 
 export class Submission {

@@ -4,6 +4,7 @@ import { ApiError, encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatNumber } from "../core/format.js";
 import { downloadFile } from "../core/navigation.js";
+import { getCellName } from "../model/cells.js";
 import { checkProof } from "../model/proof-check.js";
 import { hasReboundInterval } from "../model/proof-intervals.js";
 import { checkReachable, findVersion, getVersionPath } from "../model/row-changes.js";
@@ -100,14 +101,14 @@ async function fetchProof({ api, monitor }, eventId, deviceId, versionNumber) {
   const cutOffRegions = await monitor.fetchCutOffRegions();
   for (const { manifest } of version.regions) {
     try {
-      checkReachable([manifest.region], cutOffRegions);
+      checkReachable([getCellName(manifest)], cutOffRegions);
       /** @type {Api.DeviceProof} */
-      const proof = await api.readJson(getVersionPath(manifest) + encodePath`/proof?device_id=${deviceId}`);
+      const proof = await api.readJson(getVersionPath(manifest, encodePath`proof?device_id=${deviceId}`));
       rows.push({ manifest, proof, checks: await checkProof(proof, event) });
     } catch (error) {
       if (!(error instanceof ApiError && error.hasType("not-found"))) {
         failure = error;
-        failedRegions.push(manifest.region);
+        failedRegions.push(getCellName(manifest));
       }
     }
   }
@@ -128,7 +129,7 @@ function findMeteredHome(checked) {
 /** @param {DeviceProofs} proofs */
 function renderRegions({ rows, failedRegions }) {
   const totalWh = rows.reduce((sum, { proof }) => sum + proof.row.shed_wh, 0);
-  const regions = rows.map(({ manifest }) => manifest.region).join(" and ");
+  const regions = rows.map(({ manifest }) => getCellName(manifest)).join(" and ");
   return [
     rows.length > 1 &&
       renderPanel(
@@ -164,7 +165,7 @@ function renderRow(checked) {
       ["Rebound", (row.rebound_wh !== 0 || hasReboundInterval(manifest)) && `${formatNumber(row.rebound_wh)} Wh`],
       [
         "Group",
-        `${participant.treated ? "Selected" : "Control"}, stratum ${participant.stratum} of ${manifest.region}`,
+        `${participant.treated ? "Selected" : "Control"}, stratum ${participant.stratum} of ${getCellName(manifest)}`,
       ],
       ["Method", html.code([row.method, row.adjustment].filter(Boolean).join(", "))],
       ["Baseline days", row.selected_days.length > 0 && `${row.selected_days.join(", ")} days before`],

@@ -6,6 +6,7 @@ import { formatConstant, formatKilowattHours, formatNumber, UNKNOWN } from "../c
 import { createAddress } from "../core/navigation.js";
 import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { openFormDialog } from "../dialogs/dialog.js";
+import { formatRegions } from "../model/cells.js";
 import { EventCatalog } from "../model/event-catalog.js";
 import { hasReboundInterval } from "../model/proof-intervals.js";
 import { fetchRowsAsCsv } from "../model/result-rows.js";
@@ -118,7 +119,7 @@ export function createResultPage(context, parameters) {
  * @param {Api.ResultVersion} version
  * @param {number | undefined} newestNumber
  */
-function renderVersion(context, { event: { manifest }, regions }, newestNumber) {
+function renderVersion(context, { event: { manifest }, regions, region_totals: regionTotals }, newestNumber) {
   const { totals } = manifest;
   const flags = Object.entries(totals.flag_counts).map(
     ([flag, count]) => `${formatConstant(flag)} ${formatNumber(count)}`,
@@ -127,7 +128,10 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
     `Version ${manifest.version} of ${newestNumber}`,
     [
       manifest.missing_regions.length > 0 &&
-        renderCallout("critical", `These totals lack ${manifest.missing_regions.join(", ")}.`),
+        renderCallout(
+          "critical",
+          `These totals lack ${formatRegions(manifest.missing_regions, manifest.missing_cells)}.`,
+        ),
       regions.map((regional) => renderLostPeriod(context, regional.manifest)),
       renderFigures([
         [
@@ -158,8 +162,17 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
           "warning",
           `The emergency commanded ${formatNumber(totals.reduced_holdout.commanded_count)} devices of the control group, which widens the interval.`,
         ),
+      regionTotals &&
+        renderTable("Regions", Object.entries(regionTotals), [
+          ["Region", ([region]) => html.strong(region)],
+          [
+            "Shed (kWh), 95% interval",
+            ([, sums]) => [formatKilowattHours(sums.shed_wh), html.small(formatInterval(sums))],
+            "number",
+          ],
+        ]),
       renderTable("Regional versions", regions, [
-        ["Region", (regional) => html.strong(regional.manifest.region)],
+        ["Region", ({ manifest: { region, cell } }) => [html.strong(region), cell && html.small(`Cell ${cell}`)]],
         ["Version", (regional) => String(regional.manifest.version), "number"],
         ["Method", (regional) => html.code(regional.manifest.parameters.method)],
         ["Meters", (regional) => regional.manifest.parameters.source ?? "devices"],
@@ -229,13 +242,13 @@ export function renderSupersededNotice({ event_id: event, version }, versions, p
  * @param {Context} context
  * @param {Api.RegionalManifest} manifest
  */
-function renderLostPeriod(context, { region, lost_period: period }) {
+function renderLostPeriod(context, { region, cell, lost_period: period }) {
   const timeZone = context.getTimeZone(region);
   return (
     period &&
     renderCallout(
       "critical",
-      `Region ${region} lost its commands from ${timeZone.formatDateTime(period.start)} to ${timeZone.formatDateTime(period.end)} in a rebuild or restore, so any shed of that period is not credited.`,
+      `Region ${formatRegions([region], cell ? [cell] : [])} lost its commands from ${timeZone.formatDateTime(period.start)} to ${timeZone.formatDateTime(period.end)} in a rebuild or restore, so any shed of that period is not credited.`,
     )
   );
 }

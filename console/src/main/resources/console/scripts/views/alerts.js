@@ -139,7 +139,21 @@ export function renderSiteLinks(site, urls) {
  * @param {string} region
  */
 export function renderRegionLinks(context, region) {
-  return renderSiteLinks(region, context.session.regions.find((site) => site.region === region)?.urls ?? []);
+  const { urls = [], cells } = context.session.regions.find((site) => site.region === region) ?? {};
+  if (!cells) {
+    return renderSiteLinks(region, urls);
+  }
+  // A cell that the center reaches may be cut off from its sibling too.
+  const cutOffCells = cells.filter(({ cell }) =>
+    context.monitor.health.value?.regions.some((health) =>
+      health.cells?.some((known) => known.cell === cell && known.state === "unreachable"),
+    ),
+  );
+  const linkedCells = cutOffCells.length > 0 ? cutOffCells : cells;
+  return renderSiteLinks(
+    region,
+    linkedCells.flatMap((cell) => cell.urls.slice(0, linkedCells.length > 1 ? 2 : undefined)),
+  );
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatKilowattHours, formatNumber } from "../core/format.js";
+import { getCellName } from "../model/cells.js";
 import { fetchChangesAsCsv } from "../model/result-rows.js";
 import { computeDifferenceWh, computeRampDifferenceWh, fetchRowChanges, sumRampsWh } from "../model/row-changes.js";
 import {
@@ -115,7 +116,7 @@ export class ResultDifferences {
     const hasBase = this.#base !== undefined;
     const hasHomeRows = (/** @type {string} */ name) =>
       this.#version.regions.some(
-        ({ manifest }) => manifest.region === name && manifest.parameters.source === "premises",
+        ({ manifest }) => getCellName(manifest) === name && manifest.parameters.source === "premises",
       );
     return renderTable(
       "Device rows",
@@ -123,9 +124,11 @@ export class ResultDifferences {
       [
         [
           "Proof",
-          ({ region, after: { participant } }) =>
+          ({ region, cell, after: { participant } }) =>
             renderLink(
-              hasHomeRows(region) && participant.home_id ? `Home ${participant.home_id}` : participant.device_id,
+              hasHomeRows(cell ?? region) && participant.home_id
+                ? `Home ${participant.home_id}`
+                : participant.device_id,
               "proof",
               { event, version, device: participant.device_id },
             ),
@@ -133,7 +136,8 @@ export class ResultDifferences {
         ["Region", (change) => change.region],
         [
           "Type",
-          ({ region, after }) => (hasHomeRows(region) ? "Whole home" : formatConstant(after.participant.device_type)),
+          ({ region, cell, after }) =>
+            hasHomeRows(cell ?? region) ? "Whole home" : formatConstant(after.participant.device_type),
         ],
         hasBase && ["Before (Wh)", ({ before }) => formatNumber(before?.shed_wh), "number"],
         ["Shed (Wh)", ({ after }) => formatNumber(after.shed_wh), "number"],
