@@ -171,6 +171,11 @@ public final class DeviceDirectory {
         return table.listDeviceSpellings(deviceIds);
     }
 
+    /** Builds the indexes that a restore has left to their first use. Any thread may call it. */
+    public void buildIndexes() {
+        table.buildIndexes();
+    }
+
     /** Prepares the lookups of spellings. Call it without the state's lock. */
     public void indexSpellings() {
         table.indexSpellings();
@@ -455,7 +460,7 @@ public final class DeviceDirectory {
         } else if (page.hasOwnershipGroup()) {
             table.getOwnershipTable().restoreGroup(page.getOwnershipGroup());
         } else {
-            table.restoreColumnPage(page.getColumnPage());
+            table.restoreColumnPageLazily(page.getColumnPage());
         }
     }
 

@@ -163,11 +163,12 @@ public final class Outbox {
     }
 
     /** Returns whether {@code region} has yet to confirm a topology. */
-public boolean hasTopologyChange(String region) {
-    return getItems(region).values().stream().anyMatch(item -> item.getChange().hasPutTopology());
-}
+    public boolean hasTopologyChange(String region) {
+        return getItems(region).values().stream()
+                .anyMatch(item -> item.getChange().hasPutTopology());
+    }
 
-/** Returns whether a region has yet to confirm a release, an adoption or a rebuild. */
+    /** Returns whether a region has yet to confirm a release, an adoption or a rebuild. */
     public boolean hasOwnershipChanges() {
         return listItems().stream()
                 .anyMatch(item -> item.hasAdoption()

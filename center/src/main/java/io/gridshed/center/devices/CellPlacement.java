@@ -1,6 +1,5 @@
 package io.gridshed.center.devices;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -21,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -135,11 +135,11 @@ final class CellPlacement {
     }
 
     /**
- * Call it once, after the last device is added.
- *
- * @param closedCells empty cells that stay empty, but not all cells
- */
-void assignCells(Set<String> closedCells) {
+     * Call it once, after the last device is added.
+     *
+     * @param closedCells empty cells that stay empty, but not all cells
+     */
+    void assignCells(Set<String> closedCells) {
         homeIndexByHash.clear();
         homeIndexByHash.trim();
         // A parent precedes its child.
@@ -149,7 +149,9 @@ void assignCells(Set<String> closedCells) {
                 unit.parent.deviceCount += unit.deviceCount;
             }
         }
-        List<Unit> cellUnits = units.subList(0, cells.size()).stream().filter(unit -> !closedCells.contains(cells.get(unit.index))).toList();
+        List<Unit> cellUnits = units.subList(0, cells.size()).stream()
+                .filter(unit -> !closedCells.contains(cells.get(unit.index)))
+                .toList();
         Comparator<Unit> bySize = Comparator.comparingLong(unit -> unit.deviceCount);
         for (Unit unit : units.stream()
                 .filter(unit -> unit.parent == null && unit.kind != Kind.ENROLLED)

@@ -125,7 +125,7 @@ public final class DeviceImporter {
                         .setCaller(caller.principal() + " " + caller.requestId())
                         .build();
                 staged.placeDevices(cells -> UnannouncedCells.findCells(replica, cells));
-replica.awaitArchived(ArchiveScope.NEW_WRITE);
+                replica.awaitArchived(ArchiveScope.NEW_WRITE);
                 run.commitFile(attempt, initialSequence);
             }
         } finally {

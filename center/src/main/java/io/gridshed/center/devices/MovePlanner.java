@@ -1,6 +1,5 @@
 package io.gridshed.center.devices;
 
-import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.center.log.CenterReplica;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 

@@ -1,7 +1,5 @@
 package io.gridshed.center.devices;
 
-import java.util.function.Function;
-import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -13,7 +11,9 @@ import io.gridshed.registry.device.PackedRecords;
 import io.gridshed.registry.device.RecordColumns;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Places the new devices that one file has for the regions of several cells. Not thread-safe. */
 final class PlacedRows {
@@ -41,7 +41,10 @@ final class PlacedRows {
     }
 
     /** Call it once, after the last row is added. */
-    void assignCells(Function<List<String>, Set<String>> findClosedCells) { placementsByRegion.forEach((region, placement) -> placement.assignCells(findClosedCells.apply(cellMap.listCells(region)))); }
+    void assignCells(Function<List<String>, Set<String>> findClosedCells) {
+        placementsByRegion.forEach(
+                (region, placement) -> placement.assignCells(findClosedCells.apply(cellMap.listCells(region))));
+    }
 
     /** Returns the rows of each cell. The batches of a region must come in the order of their rows. */
     Map<String, DeviceRows.RowGroup> divideBatch(DeviceBatch unplaced) {

@@ -137,7 +137,6 @@ addRows(rows);
         MarkerCounts.checkColumns(reader, markerCountsByName);
         cellBatches.flushBatches();
         unplacedBatches.flushBatches();
-        
 
         file.position(0);
     }
@@ -155,9 +154,11 @@ addRows(rows);
     }
 
     /** Chooses the cells of the new devices. Call it before the first batch is read. */
-void placeDevices(Function<List<String>, Set<String>> findClosedCells) { placedRows.assignCells(findClosedCells); }
+    void placeDevices(Function<List<String>, Set<String>> findClosedCells) {
+        placedRows.assignCells(findClosedCells);
+    }
 
-/** Returns the next batch, whose region is a cell. */
+    /** Returns the next batch, whose region is a cell. */
     Optional<BatchCollector.Batch> readNextBatch() throws IOException {
         while (readyBatches.isEmpty() && !storedBatches.isEmpty()) {
             StoredBatch stored = storedBatches.removeFirst();

@@ -8,8 +8,10 @@ import com.google.common.collect.SetMultimap;
 import io.gridshed.centerstate.CenterInputs;
 import io.gridshed.centerstate.CenterRecovery;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.proto.center.CenterEntry;
 import io.gridshed.proto.center.SnapshotRecord;
+import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.registry.store.RecordStore;
 import io.gridshed.replication.MessageFiles;
@@ -84,6 +86,9 @@ public final class CenterStateMachine implements StateMachine {
                 checkArgument(records.hasNext(), "The snapshot ends before its last record");
                 record = records.next();
                 restored.restoreRecord(record);
+                if (record.getDevicePage().getColumnPage().getEndsImages()) {
+                    startIndexing(restored.getDirectory());
+                }
             } while (!record.hasResultVersions());
         });
         readState(_ -> {
@@ -93,6 +98,14 @@ public final class CenterStateMachine implements StateMachine {
         });
         topologyListener.run();
         signalChange();
+    }
+
+    /** A cancel or an event of whole regions needs no index, so the log opens meanwhile. A lookup waits for the one that it needs. */
+    private static void startIndexing(DeviceDirectory directory) {
+        if (directory.getDeviceCount() >= DeviceIdTable.MIN_PARALLEL_COUNT) {
+            // A virtual thread would keep a carrier from the requests for seconds.
+            Thread.ofPlatform().name("directory-index").daemon().start(directory::buildIndexes);
+        }
     }
 
     /** @param listener runs on the apply thread without the lock, before a barrier can cover a new topology. It must not throw. */

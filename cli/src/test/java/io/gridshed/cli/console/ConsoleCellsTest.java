@@ -1,12 +1,14 @@
 package io.gridshed.cli.console;
 
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Takes an event in a region of two cells from its creation to a device's proof, while one cell is cut off and returns. */
 class ConsoleCellsTest {
     @Test
@@ -15,11 +17,18 @@ class ConsoleCellsTest {
                 var cluster = new ConsoleCluster(directory.resolve("cluster"), "cells.yaml")) {
             cluster.startServers(/* centerNodeCount= */ 1);
             cluster.startFleet(List.of(), "");
-            try (ConsoleTab tab = chromium.openTab(cluster.getConsoleUrl("center")).signIn(cluster.directory.getSecrets().readAdministratorToken())) {
+            try (ConsoleTab tab = chromium.openTab(cluster.getConsoleUrl("center"))
+                    .signIn(cluster.directory.getSecrets().readAdministratorToken())) {
                 tab.awaitText("[aria-label=Regions]", "Cell north-a", "Cell north-b", "south");
                 tab.inspectPage("cells-overview");
                 createEvent(tab, "E1", "north");
-                await().atMost(ConsoleCluster.TIMEOUT).until(() -> cluster.center.getEventStatus("E1").regions().getFirst().measuredMw() != null);
+                await().atMost(ConsoleCluster.TIMEOUT)
+                        .until(() -> cluster.center
+                                        .getEventStatus("E1")
+                                        .regions()
+                                        .getFirst()
+                                        .measuredMw()
+                                != null);
                 tab.openPage("event?event=E1");
                 tab.awaitCount("[aria-label='Regions of the event'] tbody tr", 2);
                 tab.awaitText("[aria-label=Rounds]", "north-a", "north-b");
@@ -30,7 +39,8 @@ class ConsoleCellsTest {
                 tab.awaitText("main", "Partial, without north-b", "No answer from north (cell north-b)");
                 tab.inspectPage("cells-partial");
                 createEvent(tab, "E2", "left out of the event: north (cell north-b)");
-                assertThat(cluster.center.getEventStatus("E2").event().leftOutCells()).containsExactly("north-b");
+                assertThat(cluster.center.getEventStatus("E2").event().leftOutCells())
+                        .containsExactly("north-b");
 
                 cluster.setCutOff("north-b", false);
                 tab.awaitCount(".alerts .alert", 0);
@@ -42,7 +52,7 @@ class ConsoleCellsTest {
 
     private static void createEvent(ConsoleTab tab, String eventId, String expectedReviewText) {
         tab.openPage("events");
-tab.clickLink("New event");
+        tab.clickLink("New event");
         tab.fillField("Event ID", eventId);
         tab.fillField("Target (MW)", "0.1");
         tab.fillField("Duration (min)", "60");

@@ -81,7 +81,8 @@ final class ConsoleCluster implements Closeable {
                 centerNodeCount,
                 1,
                 0,
-                scenario.telemetry().intervalSeconds(), scenario.cluster().cellCounts());
+                scenario.telemetry().intervalSeconds(),
+                scenario.cluster().cellCounts());
         ClusterConfig config = ServerNetwork.assignHostNames(
                 ScenarioSettings.applySettings(scenario, layout.createConfigOnFreePorts()));
         ClusterInitializer.initializeCluster(directory, config);

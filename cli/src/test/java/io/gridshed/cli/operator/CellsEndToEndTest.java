@@ -236,21 +236,21 @@ class CellsEndToEndTest {
     }
 
     @Test
-@Order(8)
-void placesNoDeviceInACellThatACutOffSiblingDoesNotKnow() throws IOException {
-    stopCell("south");
-    cluster.runCli("region add-cell south --base-port", InProcessCluster.findFreePorts());
-    cluster.startSite("south-c");
+    @Order(8)
+    void placesNoDeviceInACellThatACutOffSiblingDoesNotKnow() throws IOException {
+        stopCell("south");
+        cluster.runCli("region add-cell south --base-port", InProcessCluster.findFreePorts());
+        cluster.startSite("south-c");
 
-    runCommand("device import", writeDevices("south", 1000, 1100));
-    restartCells();
-    runUntilAcknowledged("device import", writeDevices("south", 1100, 1200));
+        runCommand("device import", writeDevices("south", 1000, 1100));
+        restartCells();
+        runUntilAcknowledged("device import", writeDevices("south", 1100, 1200));
 
-    assertThat(findCell("d1000")).isEqualTo("south");
-    assertThat(findCell("d1100")).isEqualTo("south-c");
-}
+        assertThat(findCell("d1000")).isEqualTo("south");
+        assertThat(findCell("d1100")).isEqualTo("south-c");
+    }
 
-private Path writeDevices(String region, int firstIndex, int endIndex) throws IOException {
+    private Path writeDevices(String region, int firstIndex, int endIndex) throws IOException {
         return Files.writeString(
                 directory.resolve("devices.csv"),
                 IntStream.range(firstIndex, endIndex)

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.ObjectArrays;
@@ -32,7 +34,7 @@ public final class DeviceIdTable {
     public static final int MAX_ID_BYTES = 64;
 
     /** The indexes of a smaller table are rebuilt in milliseconds. */
-    static final int MIN_PARALLEL_COUNT = 100_000;
+    public static final int MIN_PARALLEL_COUNT = 100_000;
 
     /** With many more, the first slots and their page translations are evicted before their use. */
     private static final int PREFETCH_COUNT = 64;
@@ -64,9 +66,9 @@ public final class DeviceIdTable {
 
     /**
      * Open addressing with linear probing. A slot is 0, or holds index + 1 under the top bits of the identifier's hash,
-     * which save two cache misses on most collisions.
+     * which save two cache misses on most collisions. Null from a restore until {@link #getSlots}.
      */
-    private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
+    private volatile @Nullable AtomicIntegerArray slots = new AtomicIntegerArray(16);
 
     private volatile int count;
 
@@ -118,7 +120,7 @@ public final class DeviceIdTable {
     }
 
     private int findHashedIndex(byte[] bytes, int offset, int length, int hash) {
-        AtomicIntegerArray currentSlots = slots;
+        AtomicIntegerArray currentSlots = getSlots();
         int mask = currentSlots.length() - 1;
         for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
             int content = currentSlots.getAcquire(slot);
@@ -177,7 +179,7 @@ public final class DeviceIdTable {
             for (int position = first; position < end; position++) {
                 hashes[position - first] = computeHash(bytes, ids.getOffset(position), ids.getByteCount(position));
             }
-            loadSlots(slots, hashes);
+            loadSlots(getSlots(), hashes);
             for (int position = first; position < end; position++) {
                 int length = ids.getByteCount(position);
                 indexes[position] = length == 0
@@ -198,7 +200,7 @@ public final class DeviceIdTable {
         growSlots();
         addresses.setValue(index, storeBytes(bytes, offset, length));
         count = index + 1;
-        insertIndex(slots, index, hash);
+        insertIndex(getSlots(), index, hash);
         return index;
     }
 
@@ -215,8 +217,9 @@ public final class DeviceIdTable {
                         ByteString.copyFrom(pages[pageIndex], 0, pageIndex == lastPageIndex ? endOffset : PAGE_BYTES));
     }
 
-    /** Appends a page of {@link #encodePages}. Its identifiers can be found only after {@link #rebuildSlots}. */
+    /** Appends a page of {@link #encodePages}. No other thread may use the table yet. */
     void restorePage(ByteString image) {
+        slots = null;
         checkArgument(image.size() <= PAGE_BYTES, "No page of identifiers has sizeBytes=%s", image.size());
         byte[] page = appendPage();
         image.copyTo(page, 0);
@@ -271,20 +274,30 @@ public final class DeviceIdTable {
         return new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(Math.max(16, idCount + idCount / 3 + 2)));
     }
 
-    /** Replaces the slots with a table that has room for another identifier. */
-    void rebuildSlots() {
-        AtomicIntegerArray newSlots = createSlots(count);
-        forEachBlock(count, (firstIndex, endIndex) -> insertConcurrently(newSlots, firstIndex, endIndex));
-        slots = newSlots;
+    /** Returns the slots. The first call after a restore builds them, and any other waits for that. */
+    AtomicIntegerArray getSlots() {
+        AtomicIntegerArray present = slots;
+        return present == null ? buildSlots() : present;
+    }
+
+    private synchronized AtomicIntegerArray buildSlots() {
+        if (slots == null) {
+            AtomicIntegerArray newSlots = createSlots(count);
+            forEachBlock(count, (firstIndex, endIndex) -> insertConcurrently(newSlots, firstIndex, endIndex));
+            // While it joins its tasks, a pool's thread can run another that builds and publishes the slots first.
+            slots = requireNonNullElse(slots, newSlots);
+        }
+        return requireNonNull(slots);
     }
 
     /** Doubles the table when it is three quarters full. The last additions before that share the work, so that no entry stalls its log. */
     private void growSlots() {
-        int freeCount = slots.length() / 4 * 3 - count;
+        int slotCount = getSlots().length();
+        int freeCount = slotCount / 4 * 3 - count;
         if (freeCount > count / MOVES_PER_ADDITION) {
             return;
         }
-        AtomicIntegerArray larger = nextSlots == null ? new AtomicIntegerArray(2 * slots.length()) : nextSlots;
+        AtomicIntegerArray larger = nextSlots == null ? new AtomicIntegerArray(2 * slotCount) : nextSlots;
         int endIndex = movedCount + (count - movedCount) / (freeCount + 1);
         insertRange(larger, movedCount, endIndex);
         nextSlots = freeCount == 0 ? null : larger;

@@ -3,9 +3,12 @@ package io.gridshed.registry.device;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.gridshed.proto.cell.ColumnPage;
@@ -20,16 +23,17 @@ import io.gridshed.registry.store.RecordStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -57,14 +61,12 @@ public final class DeviceTable {
     private final OwnershipTable ownershipTable = new OwnershipTable();
     private final FormerGroups formerGroups = new FormerGroups();
     private final EarlierConnectors earlierConnectors = new EarlierConnectors();
-    private final Map<DeviceField, LabelIndex> labelIndexes = new EnumMap<>(Map.of(
-            DeviceField.SUBSTATION,
-            new LabelIndex(),
-            DeviceField.FEEDER,
-            new LabelIndex(),
-            DeviceField.VENDOR_GROUP,
-            new LabelIndex()));
-    private final HomeIndex homeIndex = new HomeIndex();
+
+    /** After a restore, each of these is built by its first use. Every write of its column uses it first. */
+    private volatile ImmutableMap<DeviceField, Supplier<LabelIndex>> labelIndexes = deferLabelIndexes(0);
+
+    private volatile Supplier<HomeIndex> homeIndex = deferHomeIndex(0);
+
     private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final SpellingIndex deviceSpellings = new SpellingIndex(deviceIds);
     private final EarlierRecords earlierRecords;
@@ -163,12 +165,12 @@ public final class DeviceTable {
     }
 
     public void setValue(DeviceField field, int deviceIndex, int value) {
-        LabelIndex labelIndex = labelIndexes.get(field);
+        LabelIndex labelIndex = findLabelIndex(field);
         if (labelIndex != null && getValue(field, deviceIndex) != value) {
             labelIndex.moveDevice(deviceIndex, getValue(field, deviceIndex), value);
         }
         if (field == DeviceField.HOME && getValue(field, deviceIndex) != value) {
-            homeIndex.moveDevice(deviceIndex, getValue(field, deviceIndex), value);
+            getHomeIndex().moveDevice(deviceIndex, getValue(field, deviceIndex), value);
         }
         columns[field.ordinal()].setValue(deviceIndex, value);
     }
@@ -202,8 +204,9 @@ public final class DeviceTable {
     public RoaringBitmap findDevicesByName(DeviceField field, Iterable<String> names) {
         RoaringBitmap values = findNameValues(field, names);
         if (field == DeviceField.HOME) {
-            return RoaringBitmap.bitmapOf(
-                    homeIndex.findDevices(values).stream().filter(this::isOwned).toArray());
+            return RoaringBitmap.bitmapOf(getHomeIndex().findDevices(values).stream()
+                    .filter(this::isOwned)
+                    .toArray());
         }
         if (labelIndexes.containsKey(field) && !values.contains(0)) {
             return findOwnedLabelledDevices(field, values);
@@ -214,7 +217,7 @@ public final class DeviceTable {
     }
 
     RoaringBitmap findOwnedLabelledDevices(DeviceField field, RoaringBitmap values) {
-        return RoaringBitmap.bitmapOf(requireNonNull(labelIndexes.get(field)).findDevices(values).stream()
+        return RoaringBitmap.bitmapOf(requireNonNull(findLabelIndex(field)).findDevices(values).stream()
                 .filter(this::isOwned)
                 .toArray());
     }
@@ -225,28 +228,28 @@ public final class DeviceTable {
 
     /** Returns, without a scan, the devices whose substation or feeder is one of {@code names}, owned or not. */
     public RoaringBitmap findLabelledDevices(DeviceField field, Iterable<String> names) {
-        return requireNonNull(labelIndexes.get(field)).findDevices(findNameValues(field, names));
+        return requireNonNull(findLabelIndex(field)).findDevices(findNameValues(field, names));
     }
 
     /** Returns a new bitmap of the {@code devices} that have a value in an indexed field. */
     RoaringBitmap filterLabelledDevices(DeviceField field, RoaringBitmap devices) {
-        return requireNonNull(labelIndexes.get(field)).filterLabelledDevices(devices);
+        return requireNonNull(findLabelIndex(field)).filterLabelledDevices(devices);
     }
 
     /** Returns the first device that passes {@code filter} and has the value of {@code deviceIndex} in an indexed field, or else that device. */
     int findFirstDevice(DeviceField field, int deviceIndex, IntPredicate filter) {
-        return requireNonNull(labelIndexes.get(field))
+        return requireNonNull(findLabelIndex(field))
                 .findFirstDevice(getValue(field, deviceIndex), filter)
                 .orElse(deviceIndex);
     }
 
     HomeIndex getHomeIndex() {
-        return homeIndex;
+        return homeIndex.get();
     }
 
     /** Returns the devices of {@code homeIds}, owned or not. */
     public RoaringBitmap findHomeDevices(Iterable<String> homeIds) {
-        return homeIndex.findDevices(findNameValues(DeviceField.HOME, homeIds));
+        return getHomeIndex().findDevices(findNameValues(DeviceField.HOME, homeIds));
     }
 
     /** Returns {@code names}, followed by their other spellings that are the home of an owned device. Not for the apply thread. */
@@ -276,7 +279,7 @@ public final class DeviceTable {
         int deviceCount = publishedCount;
         RoaringBitmap homes = RoaringBitmap.bitmapOf(
                 streamSample(homeIds.getCount(), stride).map(index -> index + 1).toArray());
-        RoaringBitmap devices = homeIndex.findDevices(homes).selectRange(0, deviceCount);
+        RoaringBitmap devices = getHomeIndex().findDevices(homes).selectRange(0, deviceCount);
         streamSample(deviceCount, stride)
                 .filter(index -> getValue(DeviceField.HOME, index) == 0)
                 .forEach(devices::add);
@@ -333,14 +336,14 @@ public final class DeviceTable {
             }
             Arrays.fill(values, 1);
             appendValues(DeviceField.IS_OWNED, firstIndex, values);
-            homeIndex.addDevices(columns[DeviceField.HOME.ordinal()], firstIndex, deviceIds.getCount());
+            getHomeIndex().addDevices(columns[DeviceField.HOME.ordinal()], firstIndex, deviceIds.getCount());
         }
         return knownRecords;
     }
 
     private void appendValues(DeviceField field, int firstIndex, int[] values) {
         columns[field.ordinal()].setValues(firstIndex, values, values.length);
-        LabelIndex labelIndex = labelIndexes.get(field);
+        LabelIndex labelIndex = findLabelIndex(field);
         if (labelIndex != null) {
             labelIndex.addDevices(firstIndex, values, values.length);
         }
@@ -478,7 +481,16 @@ public final class DeviceTable {
         publishDevices();
     }
 
+    /** The last page builds the indexes. */
     public void restoreColumnPage(ColumnPage page) {
+        restoreColumnPageLazily(page);
+        if (page.getEndsImages()) {
+            buildIndexes();
+        }
+    }
+
+    /** Leaves each index to its first use, or to {@link #buildIndexes}. */
+    public void restoreColumnPageLazily(ColumnPage page) {
         checkArgument(page.getFieldIndex() < columns.length, "Unknown field_index=%s", page.getFieldIndex());
         DeviceField field = DeviceField.values()[page.getFieldIndex()];
 
@@ -486,19 +498,45 @@ public final class DeviceTable {
             columns[field.ordinal()].restorePage(page.getFirstDeviceIndex(), page.getImage());
         }
         if (page.getEndsImages()) {
-            rebuildIndexes();
+            homeIndex = deferHomeIndex(publishedCount);
+            labelIndexes = deferLabelIndexes(publishedCount);
         }
     }
 
-    /** Stored indexes would more than double the snapshot, and take longer to read from a cold disk. */
-    private void rebuildIndexes() {
+    /**
+     * Builds the indexes that a restore has left out. Any thread may call it. Stored indexes would more than double the snapshot, and
+     * take longer to read from a cold disk.
+     */
+    public void buildIndexes() {
         List<Runnable> tasks = new ArrayList<>();
-        tasks.add(() -> homeIndex.addDevices(columns[DeviceField.HOME.ordinal()], 0, publishedCount));
-        labelIndexes.forEach(
-                (field, labelIndex) -> tasks.add(() -> labelIndex.addColumn(columns[field.ordinal()], publishedCount)));
-        idTables.forEach(table -> tasks.add(table::rebuildSlots));
+        idTables.forEach(table -> tasks.add(table::getSlots));
+        tasks.add(this::getHomeIndex);
+        labelIndexes.keySet().forEach(field -> tasks.add(() -> findLabelIndex(field)));
         StreamSupport.stream(tasks.spliterator(), publishedCount >= DeviceIdTable.MIN_PARALLEL_COUNT)
                 .forEach(Runnable::run);
+    }
+
+    private Supplier<HomeIndex> deferHomeIndex(int deviceCount) {
+        return Suppliers.memoize(() -> {
+            var index = new HomeIndex();
+            index.addDevices(columns[DeviceField.HOME.ordinal()], 0, deviceCount);
+            return index;
+        });
+    }
+
+    private ImmutableMap<DeviceField, Supplier<LabelIndex>> deferLabelIndexes(int deviceCount) {
+        return Maps.immutableEnumMap(Maps.<DeviceField, Supplier<LabelIndex>>toMap(
+                List.of(DeviceField.SUBSTATION, DeviceField.FEEDER, DeviceField.VENDOR_GROUP),
+                field -> Suppliers.memoize(() -> {
+                    var index = new LabelIndex();
+                    index.addColumn(columns[field.ordinal()], deviceCount);
+                    return index;
+                })));
+    }
+
+    private @Nullable LabelIndex findLabelIndex(DeviceField field) {
+        Supplier<LabelIndex> index = labelIndexes.get(field);
+        return index == null ? null : index.get();
     }
 
     private void setName(DeviceField field, int deviceIndex, String name) {

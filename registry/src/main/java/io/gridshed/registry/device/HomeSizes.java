@@ -10,10 +10,10 @@ public final class HomeSizes {
     private final int deviceCount;
 
     /**
- * A device without a {@code home_id} counts as a home of its own.
- *
- * @param weight how many homes each home of {@code devices} stands for
- */
+     * A device without a {@code home_id} counts as a home of its own.
+     *
+     * @param weight how many homes each home of {@code devices} stands for
+     */
     public HomeSizes(DeviceTable table, RoaringBitmap devices, int weight) {
         int[] homes = devices.toArray();
         Arrays.setAll(homes, i -> table.getValue(DeviceField.HOME, homes[i]));

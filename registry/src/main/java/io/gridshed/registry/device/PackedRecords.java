@@ -53,6 +53,7 @@ public final class PackedRecords {
     private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 7 * (2 + DeviceIdTable.MAX_ID_BYTES);
 
     private static final int MAX_GROUP_BYTES = 5 + 2 * (2 + DeviceIdTable.MAX_ID_BYTES);
+    private static final int TYPICAL_RECORD_BYTES = 14;
     private static final int FORMER_GROUPS_BIT = 1 << VALUE_COUNT;
 
     private PackedRecords() {}
@@ -203,7 +204,7 @@ public final class PackedRecords {
     /** Throws {@link IllegalArgumentException} if {@code packed} is malformed. */
     public static RecordColumns decodeRecords(ByteString packed) {
         CodedInputStream input = packed.newCodedInput();
-        var records = new RecordColumns();
+        var records = new RecordColumns(packed.size() / TYPICAL_RECORD_BYTES);
         var values = new int[VALUE_COUNT];
         var deviceIds = new PrefixCodec();
         var homeIds = new PrefixCodec();

@@ -70,7 +70,7 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
     final IdBuffer labels = new IdBuffer();
 
     /** By value, and then by record. */
-    final int[][] values = new int[VALUE_COUNT][1];
+    final int[][] values;
 
     /** By position, for the few records that have any. */
     final Int2ObjectMap<List<VendorGroup>> formerGroups = new Int2ObjectOpenHashMap<>();
@@ -78,7 +78,8 @@ public final class RecordColumns extends AbstractList<DeviceRecord> implements R
     /** The decoded {@link #labels}, each from its first use on. */
     private @Nullable String[] labelTexts = {};
 
-    RecordColumns() {
+    RecordColumns(int expectedCount) {
+        values = new int[VALUE_COUNT][Math.max(1, expectedCount)];
         labels.addId("");
     }
 

@@ -36,7 +36,7 @@ class DeviceIdTableTest {
         var restored = new DeviceIdTable(/* pagesPerSpan= */ 2);
         IntStream.range(0, 20_000).forEach(index -> original.addId(createId(index)));
         original.encodePages(15_000).forEach(restored::restorePage);
-        restored.rebuildSlots();
+
         IntStream.range(15_000, 20_000).forEach(index -> restored.addId(createId(index)));
 
         assertThat(restored.encodePages(20_000))

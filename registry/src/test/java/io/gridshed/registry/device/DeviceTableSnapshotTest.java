@@ -9,8 +9,11 @@ import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.IdPage;
 import io.gridshed.proto.cell.SnapshotPart;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,5 +78,49 @@ class DeviceTableSnapshotTest {
 
     private static String createId(int index) {
         return "é".repeat(index % 20) + index;
+    }
+
+    @RepeatedTest(3)
+    void keepsWritesThatPrecedeOrOverlapTheBuildOfItsIndexes(RepetitionInfo repetition) {
+        int deviceCount = DeviceIdTable.MIN_PARALLEL_COUNT;
+        var table = new DeviceTable();
+        addLabelledDevices(table, 0, deviceCount);
+        var restored = new DeviceTable();
+        table.captureParts().forEachOrdered(part -> {
+            if (part.hasIdPage()) {
+                restored.restoreIdPage(part.getIdPage());
+            } else {
+                restored.restoreColumnPageLazily(part.getColumnPage());
+            }
+        });
+        CompletableFuture<?> build = repetition.getCurrentRepetition() == 1
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(restored::buildIndexes);
+
+        restored.setRecord(
+                0, DeviceRecord.newBuilder().setHomeId("h1").setFeeder("f1").build());
+        addLabelledDevices(restored, deviceCount - 1, deviceCount + 2);
+        build.join();
+
+        assertThat(restored.getDeviceIds().getCount()).isEqualTo(deviceCount + 2);
+        assertThat(restored.getDeviceIds().findIndex("d" + (deviceCount + 1))).isEqualTo(deviceCount + 1);
+        assertThat(restored.findHomeDevices(List.of("h0")).toArray()).containsExactly(deviceCount / 2, deviceCount);
+        assertThat(restored.findLabelledDevices(DeviceField.FEEDER, List.of("f1"))
+                        .toArray())
+                .containsExactly(0, 1, deviceCount / 2 + 1, deviceCount + 1);
+    }
+
+    private static void addLabelledDevices(DeviceTable table, int firstIndex, int endIndex) {
+        int labelCount = DeviceIdTable.MIN_PARALLEL_COUNT / 2;
+        table.addNewDevices(
+                RecordColumns.copyOf(IntStream.range(firstIndex, endIndex)
+                        .mapToObj(index -> DeviceRecord.newBuilder()
+                                .setDeviceId("d" + index)
+                                .setHomeId("h" + index % labelCount)
+                                .setFeeder("f" + index % labelCount)
+                                .build())
+                        .toList()),
+                0);
+        table.publishDevices();
     }
 }
