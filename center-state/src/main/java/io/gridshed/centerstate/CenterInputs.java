@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.gridshed.cellstate.CellInputs;
 import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.center.CenterEntry;
@@ -13,7 +12,6 @@ import io.gridshed.proto.center.DeviceBatch;
 import io.gridshed.proto.center.OperatorRequest;
 import io.gridshed.proto.center.RebalanceShares;
 import io.gridshed.registry.device.DeviceIdTable;
-import io.gridshed.registry.device.PackedRecords;
 import io.gridshed.registry.device.RecordColumns;
 import java.util.Optional;
 
@@ -91,8 +89,7 @@ public final class CenterInputs {
                         number));
         batch.getDevicesList().forEach(CellInputs::checkDeviceRecord);
         long deviceCount = batch.getDevicesCount();
-        for (ByteString packed : batch.getPackedDevicesList()) {
-            RecordColumns devices = PackedRecords.decodeRecords(packed);
+        for (RecordColumns devices : directory.decodeDevices(batch)) {
             devices.streamExtremeRecords().forEach(CellInputs::checkDeviceRecord);
             deviceCount += devices.size();
         }

@@ -3,10 +3,12 @@ package io.gridshed.centerstate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.gridshed.cellstate.EventScopes;
 import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.EventScope;
 import io.gridshed.proto.cell.SnapshotPart;
+import io.gridshed.proto.center.DeviceBatch;
 import io.gridshed.proto.center.DeviceGroup;
 import io.gridshed.proto.center.DeviceOwnership;
 import io.gridshed.proto.center.EventRecord;
@@ -55,8 +57,14 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * time.
  */
 public final class DeviceDirectory {
-    /** A sample of this many devices gives the ratio of homes to devices within 1%. */
-    private static final int HOME_SAMPLE_DEVICE_COUNT = 20_000;
+    private static final int HOME_SAMPLE_DEVICE_COUNT = 500_000;
+
+    /** So many sampled devices of a region give its ratio of homes to devices within about 2%. */
+    private static final int MIN_SAMPLED_DEVICE_COUNT = 1000;
+
+    private record DecodedBatch(List<ByteString> packed, List<RecordColumns> records) {}
+
+    private record HomeSample(int directorySize, RoaringBitmap devices) {}
 
     /** {@link DeviceField#IS_OWNED} is 1 unless the device was removed. */
     private final DeviceTable table;
@@ -71,6 +79,12 @@ public final class DeviceDirectory {
     private final List<AtomicInteger> deviceCounts = new CopyOnWriteArrayList<>();
 
     private final IntConsumer beforeListingChange;
+
+    private DecodedBatch lastBatch = new DecodedBatch(List.of(), List.of());
+
+    /** One sample serves all regions and scopes until the directory grows. */
+    private volatile HomeSample homeSample = new HomeSample(0, new RoaringBitmap());
+
     private final StateVersion version;
 
     /**
@@ -297,13 +311,19 @@ public final class DeviceDirectory {
 
     /** Measures the region's devices in {@code scope}. Unless the scope has labels, a large region is sampled. */
     public HomeSizes measureHomeSizes(String region, EventScope scope) {
-        int stride = countDevices(region) / HOME_SAMPLE_DEVICE_COUNT;
-        if (stride < 2 || ScopeRecords.hasLabels(scope)) {
+        int directorySize = getDeviceCount();
+        int stride = directorySize / HOME_SAMPLE_DEVICE_COUNT;
+        if (stride < 2 || countDevices(region) / stride < MIN_SAMPLED_DEVICE_COUNT || ScopeRecords.hasLabels(scope)) {
             return new HomeSizes(table, filterByTypeAndProgram(findScopeDevices(region, scope), scope), 1);
         }
         int locationIndex = locations.indexOf(createOwnedLocation(region));
-        RoaringBitmap sample = Bitmaps.filterBitmap(
-                table.sampleHomeDevices(stride), index -> locationIndexes.getValue(index) == locationIndex);
+        HomeSample all = homeSample;
+        if (all.directorySize() != directorySize) {
+            all = new HomeSample(directorySize, table.sampleHomeDevices(stride));
+            homeSample = all;
+        }
+        RoaringBitmap sample =
+                Bitmaps.filterBitmap(all.devices(), index -> locationIndexes.getValue(index) == locationIndex);
         return new HomeSizes(table, filterByTypeAndProgram(sample, scope), stride);
     }
 
@@ -383,6 +403,16 @@ public final class DeviceDirectory {
     RoaringBitmap findOwnedDevices(String region) {
         int locationIndex = locations.indexOf(createOwnedLocation(region));
         return table.findOwnedDevices(index -> locationIndexes.getValue(index) == locationIndex);
+    }
+
+    /** Remembers the last batch, which its check and its enrollment both read. Only for the writing thread. */
+    List<RecordColumns> decodeDevices(DeviceBatch batch) {
+        List<ByteString> packed = batch.getPackedDevicesList();
+        if (!packed.equals(lastBatch.packed())) {
+            lastBatch = new DecodedBatch(
+                    packed, packed.stream().map(PackedRecords::decodeRecords).toList());
+        }
+        return lastBatch.records();
     }
 
     void packRecord(int index, PackedRecords.Encoder encoder) {

@@ -5,7 +5,6 @@ import static io.gridshed.protocol.credential.DeviceKeyDeriver.MAX_REGION_COUNT;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.gridshed.proto.cell.DeviceRecord;
 import io.gridshed.proto.cell.VendorGroup;
@@ -13,7 +12,6 @@ import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.DeviceBatch;
 import io.gridshed.proto.center.DeviceOwnership;
 import io.gridshed.registry.device.MeterRange;
-import io.gridshed.registry.device.PackedRecords;
 import io.gridshed.registry.device.RecordColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -185,8 +183,7 @@ final class Enrollment {
         int firstIndex = directory.getDeviceCount();
         List<DeviceRecord> knownDevices = new ArrayList<>();
         for (RecordColumns devices : Iterables.concat(
-                List.of(RecordColumns.copyOf(batch.getDevicesList())),
-                Lists.transform(batch.getPackedDevicesList(), PackedRecords::decodeRecords))) {
+                List.of(RecordColumns.copyOf(batch.getDevicesList())), directory.decodeDevices(batch))) {
             knownDevices.addAll(directory.addNewDevices(devices, batch.getRegion(), batch.getMinKeyGeneration()));
         }
         for (int index = firstIndex; index < directory.getDeviceCount(); index++) {

@@ -115,7 +115,7 @@ final class StagedImport implements Closeable {
             if (rows.defect != null) {
                 throw rows.defect;
             }
-addRows(rows);
+            addRows(rows);
             rows.markerCountsByName.forEach(
                     (name, counts) -> markerCountsByName.merge(name, counts, MarkerCounts::addCounts));
 
