@@ -34,6 +34,9 @@ import java.util.function.Function;
 
 /** Restarts the processes of each site one at a time, and all sites in parallel. After a failure, no further one exits. */
 final class RollingRestart {
+    /** A device notices a lost session within a keepalive interval of 50 s, and reopens that of a standby 25 s later. */
+    private static final Duration SESSION_RECOVERY_DURATION = Duration.ofSeconds(75);
+
     /** @param downSeconds from the request to exit until the process was ready */
     record RestartedProcess(
             String id,
@@ -127,6 +130,9 @@ final class RollingRestart {
                 this::isStopped);
         boolean isLocal = processes.findProcess(id).isPresent();
         long startNanos = System.nanoTime();
+        if (previous.get().startedAt() == null) {
+            awaitSessions(id, waiter);
+        }
         prepareExit(id, waiter);
         long exitNanos = System.nanoTime();
         if (previous.get().startedAt() != null) {
@@ -145,6 +151,20 @@ final class RollingRestart {
                 id,
                 Duration.ofNanos(exitNanos - startNanos).toSeconds(),
                 Duration.ofNanos(System.nanoTime() - exitNanos).toSeconds());
+    }
+
+    /** A node of 0.3.0 cannot drain, so its devices first need their sessions with the node that was upgraded before it. */
+    private void awaitSessions(String id, StepWaiter waiter) throws StoppedException {
+        List<String> cellNodeIds = config.findNode(id).filter(node -> !node.isCenter()).stream()
+                .flatMap(node -> config.getSiteNodes(node.site()).stream())
+                .map(NodeConfig::id)
+                .toList();
+        if (monitor.getProcessStates(cellNodeIds).values().stream().anyMatch(state -> state.startedAt() != null)) {
+            waiter.waitFor(
+                    SESSION_RECOVERY_DURATION,
+                    "Waiting until devices have reconnected to the others.",
+                    this::isStopped);
+        }
     }
 
     private void prepareExit(String id, StepWaiter waiter) throws StoppedException {

@@ -40,6 +40,14 @@ record StepWaiter(String processId, Duration timeout, Consumer<String> progressL
         throw new StoppedException(processId + ": Left running.");
     }
 
+    /** Waits for {@code duration}, which the timeout does not limit. */
+    void waitFor(Duration duration, String reason, BooleanSupplier isStopped) throws StoppedException {
+        long endNanos = System.nanoTime() + duration.toNanos();
+        new StepWaiter(processId, duration.plus(timeout), progressListener)
+                .waitUntilNoObstacle(
+                        () -> System.nanoTime() - endNanos < 0 ? Optional.of(reason) : Optional.empty(), isStopped);
+    }
+
     void reportProgress(String message) {
         progressListener.accept(processId + ": " + message);
     }
