@@ -134,6 +134,9 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Entries of version 5 replay in the live state machines](replay-of-version-5.md)
 - [Which history, and which location](histories-and-locations.md)
 - [Topology in the log](topology.md)
+- [Draining and restarting nodes](rolling-restart.md)
+- [Certificates without a restart](certificate-reload.md)
+- [Reach time as a metric](reach-metric.md)
 - [Old entries are replayed only up to a checkpoint](upgrade-checkpoint.md)
 - [History lives in a record store, and a seal changes no answer](sealed-events.md)
 - [Refilling a voter](refill.md)
