@@ -15,6 +15,6 @@ It begins when the command is due in the cell, so it omits the quote and the del
 
 [`prometheus_check.py`](prototypes/restart/prometheus_check.py) let Prometheus 2.34 scrape nine nodes during a [rolling restart](rolling-restart.md#measured).
 All 34 rules were healthy, and each of the dashboard's 22 queries returned values with the labels of its legend. The restart raised no alert. The only one that fired was the test event's `unsustainable`, from before the restart.
-PAUSE_RESULT
+In a second run the devices were paused for 100 s, and `GridshedSlowReach` fired.
 
 No Grafana was available, so the dashboard's layout has not been seen.

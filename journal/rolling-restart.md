@@ -26,6 +26,10 @@ Our first idea was to redirect only devices with an outdated list, which needs n
 
 **We missed that the checkers take every redirect for a move.** 10 of 15 seeds failed with "not released before the redirect". A redirect within a cell now counts as a reply that repeats the curtailment, and so must precede the acknowledged cancel.
 
+At first a redirect counted as one list against a node's 3,000 a second. When a zone returned to a modelled cell of 3.4M devices, they then sent 1.42 to 1.50 times their idle rate, and `CapacityExperimentTest` allows 1.3.
+Counting it as its two handshakes gave 1.31, so it counts as three while several nodes return. By calculation, one node of six has its share of 2.5M devices after about 2 minutes, and that zone after 6.
+Half of those devices only need another standby, which a list of two nodes would give them with one handshake. That is not built. The runs below predate this change, and were far below the limit.
+
 A device does not announce its departure, so a drain ends when the node's rate of messages has fallen by 98%. We expected 30 s. It takes 31 s just after devices have connected, and 58 to 64 s once their probes have allowed keepalives of 50 s.
 That interval bounds the restart, not the number of devices. In a cell of 2.5M devices, a draining node is the primary of 417,000, which would take 139 s at the usual 3,000 lists a second. It may therefore send that many for each other node. That size is not measured.
 
@@ -50,7 +54,7 @@ One run on real processes of 0.3.0 did not show the dip, since the node had only
 
 At first any shortfall ended the drain. But no node is ready during the election that the drain itself causes, so a shortfall must now last 10 s.
 
-A node of 0.3.0 cannot drain. Three of them restarted within 27 s, which took both sessions from many devices, and an event needed 8.4 s. The command now waits 75 s between such nodes. UPGRADE_RESULT
+A node of 0.3.0 cannot drain. Three of them restarted within 27 s, which took both sessions from many devices, and an event needed 8.4 s. The command now waits 75 s between such nodes. The same upgrade then took 186 s, and its slowest event 0.7 s.
 
 ## Measured
 
@@ -70,4 +74,4 @@ Cells restart in parallel, so five cells of six voters should also take about 7.
 | After SIGKILL and a start 5 s later | About 20 s; of the pushes, 40 s |
 | A new non-voter | About 45 s; of the pushes, 75 s. On 0.3.0 it had 4% of the syncs, of a due 22%, and 1% of the pushes after 75 s |
 
-The measured shed stayed within 0.002 MW of 8 MW through `remove-node`, and through a removal by `cluster apply` without a drain.
+The measured shed changed by at most 0.001 of 8 MW through `remove-node`, and through a removal by `cluster apply` without a drain.

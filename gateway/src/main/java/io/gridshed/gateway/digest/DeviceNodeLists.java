@@ -49,8 +49,8 @@ public final class DeviceNodeLists {
         return Integer.bitCount(listedMask);
     }
 
-    public boolean isRefilling() {
-        return refillingMask != 0;
+    public int getRefillingNodeCount() {
+        return Integer.bitCount(refillingMask);
     }
 
     /**

@@ -12,7 +12,7 @@ final class Peer {
     /** A peer must have served for this long before it gets devices back, so that an overloaded one gets none. */
     private static final Duration REFILL_DELAY = Duration.ofSeconds(5);
 
-    private static final Duration REFILL_DURATION = Duration.ofMinutes(3);
+    private static final Duration REFILL_DURATION = Duration.ofMinutes(5);
 
     final AtomicReference<@Nullable Subscriber> subscriber = new AtomicReference<>();
     volatile @Nullable Subscription subscription;

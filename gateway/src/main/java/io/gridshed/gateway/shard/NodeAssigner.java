@@ -47,7 +47,7 @@ final class NodeAssigner {
     @Nullable
     NodeList takeNodeList(int deviceIndex, int nodeListVersion, long nowMillis) {
         NodeList nodeList = getLists().getNodeList(deviceIndex);
-        return nodeList.getVersion() != nodeListVersion && tryStartMove(nowMillis) ? nodeList : null;
+        return nodeList.getVersion() != nodeListVersion && tryStartMove(/* cost= */ 1, nowMillis) ? nodeList : null;
     }
 
     /**
@@ -58,17 +58,23 @@ final class NodeAssigner {
      */
     @Nullable
     NodeList takeRedirect(int deviceIndex, boolean hasStandby, long nowMillis) {
-        if (!needsRedirect(deviceIndex, hasStandby) || !tryStartMove(nowMillis)) {
+        if (!needsRedirect(deviceIndex, hasStandby)
+                || !tryStartMove(/* cost= */ hasStandby ? getRedirectCost() : 1, nowMillis)) {
             return null;
         }
         redirectedDevices.add(deviceIndex);
         return lists.getNodeList(deviceIndex);
     }
 
+    /** A redirect causes two handshakes. Several nodes that return together must not raise the traffic by over 30%. */
+    private int getRedirectCost() {
+        return lists.getRefillingNodeCount() > 1 ? 3 : 2;
+    }
+
     private boolean needsRedirect(int deviceIndex, boolean hasStandby) {
         DeviceNodeLists present = getLists();
         boolean isMisplaced = (!hasStandby && !present.isLocalNodeListed())
-                || (present.isRefilling()
+                || (present.getRefillingNodeCount() > 0
                         && present.needsRefill(
                                 deviceIndex,
                                 hasStandby ? observations.getServingPeer(deviceIndex) : DeviceObservations.NO_NODE));
@@ -86,12 +92,12 @@ final class NodeAssigner {
     }
 
     /** The handshakes of a draining node's devices divide among all other nodes, so it may cause that many more. */
-    private boolean tryStartMove(long nowMillis) {
+    private boolean tryStartMove(int cost, long nowMillis) {
         if (nextMoveMillis > nowMillis) {
             return false;
         }
         nextMoveMillis = Math.max(nextMoveMillis, (double) nowMillis - BURST_MILLIS)
-                + spacingMillis / (lists.isLocalNodeListed() ? 1 : lists.getListedNodeCount());
+                + cost * spacingMillis / (lists.isLocalNodeListed() ? 1 : lists.getListedNodeCount());
         return true;
     }
 }
