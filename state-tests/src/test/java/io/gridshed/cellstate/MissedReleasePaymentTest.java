@@ -61,7 +61,8 @@ class MissedReleasePaymentTest {
                                 region.state.getRegistry(),
                                 homeParameters,
                                 List.of(),
-                                _ -> List.of())
+                                _ -> List.of(),
+                                (_, _, _) -> null)
                         .listParticipants(0, List.of()),
                 new InMemoryReadings(List.of(createReadings(
                         0, ROW_MINUTES, minute -> storageWh.applyAsInt(minute) + coolingWh.applyAsInt(minute)))));

@@ -117,7 +117,8 @@ class ResourceMembersTest {
                         region.createParameters(eventId, BaselineMethod.PJM_4_OF_5, 60),
                         List.of(),
                         _ -> List.of(),
-                        homes)
+                        homes,
+                        (_, _, _) -> null)
                 .listParticipants(0, List.of());
     }
 

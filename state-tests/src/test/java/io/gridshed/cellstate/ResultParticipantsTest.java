@@ -564,7 +564,8 @@ class ResultParticipantsTest {
                         region.state.getRegistry(),
                         region.createParameters(eventId, BaselineMethod.CONTROL_GROUP, 60),
                         List.of(),
-                        _ -> List.of())
+                        _ -> List.of(),
+                        (_, _, _) -> null)
                 .listParticipants(0, List.of());
     }
 

@@ -299,7 +299,13 @@ class UnconfirmedCommandCreditTest {
                         this::loadStatuses,
                         ParallelMapper.SEQUENTIAL)
                 : new HomeParticipants(
-                        event, List.of(), region.state.getRegistry(), parameters, List.of(), _ -> List.of());
+                        event,
+                        List.of(),
+                        region.state.getRegistry(),
+                        parameters,
+                        List.of(),
+                        _ -> List.of(),
+                        (_, _, _) -> null);
         var readings = new InMemoryReadings(
                 IntStream.range(0, DEVICE_COUNT).mapToObj(this::createReadings).toList());
         return InMemoryResult.computeResult(parameters, pages.listParticipants(0, List.of()), readings).rows().stream()

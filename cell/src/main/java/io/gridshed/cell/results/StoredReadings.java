@@ -69,14 +69,29 @@ record StoredReadings(
         return source.readBlock(createQuery(firstDeviceIndex, endDeviceIndex, selectedDevices, range));
     }
 
-    /** Returns the devices' readings with their applied indexes. */
+    /** Returns the devices' readings that end within {@code intervals}, with their applied indexes. Premises can have another grid. */
+    @Nullable
     ReadingBlock loadStatuses(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
-        return deviceSource.readBlock(createQuery(
-                        firstDeviceIndex,
-                        endDeviceIndex,
-                        /* selectedDevices= */ null,
-                        convertRange(parameters, intervals))
-                .withAppliedIndexes());
+        TimeRange range = convertRange(parameters, intervals);
+        long gridMillis = deviceSource.getIntervalSeconds() * 1000L;
+        TimeRange aligned = TimeRange.newBuilder()
+                .setStartMillis(range.getStartMillis() / gridMillis * gridMillis)
+                .setEndMillis(range.getEndMillis() / gridMillis * gridMillis)
+                .build();
+        if (aligned.getStartMillis() == aligned.getEndMillis()) {
+            return null;
+        }
+        try {
+            return deviceSource.readBlock(
+                    createQuery(firstDeviceIndex, endDeviceIndex, /* selectedDevices= */ null, aligned)
+                            .withAppliedIndexes());
+        } catch (ReadingsExpiredException e) {
+            if (parameters.resolveSource() == MeterSource.DEVICES) {
+                throw e;
+            }
+            // A result on premises meters does not need the devices' readings.
+            return null;
+        }
     }
 
     /**

@@ -2,6 +2,7 @@ package io.gridshed.cell.results;
 
 import io.gridshed.cell.control.ControlPlane;
 import io.gridshed.cellstate.CellEvent;
+import io.gridshed.cellstate.CellState;
 import io.gridshed.cellstate.EventHistory;
 import io.gridshed.cellstate.EventWindow;
 import io.gridshed.cellstate.SealedEvents;
@@ -124,7 +125,13 @@ final class VersionCalculator {
         ParticipantPages participants = parameters.resolveSource() == MeterSource.PREMISES
                 ? new MeterComparison(
                         runtime.runComputation(() -> new HomeParticipants(
-                                cut.event, cut.otherEvents, registry, parameters, credited, readPublishedPage)),
+                                cut.event,
+                                cut.otherEvents,
+                                registry,
+                                parameters,
+                                credited,
+                                readPublishedPage,
+                                readings::loadStatuses)),
                         readings,
                         registry)
                 : new EventParticipants(
@@ -145,7 +152,8 @@ final class VersionCalculator {
 
     /** @param versions the event's, oldest first */
     ResourceMembers findMembers(
-            ControlCut cut, VerificationParameters parameters, List<PublishedVersion> versions, ResourceHomes homes) {
+            ControlCut cut, StoredReadings readings, List<PublishedVersion> versions, ResourceHomes homes) {
+        VerificationParameters parameters = readings.parameters();
         return new ResourceMembers(
                 cut.event,
                 cut.otherEvents,
@@ -153,7 +161,8 @@ final class VersionCalculator {
                 parameters,
                 cut.lost.listCreditedIntervals(parameters),
                 createPageReader(versions),
-                homes);
+                homes,
+                readings::loadStatuses);
     }
 
     private static IntFunction<List<ResultRow>> createPageReader(List<PublishedVersion> versions) {
@@ -246,9 +255,14 @@ final class VersionCalculator {
                         .max()
                         .orElse(VerificationParameters.MAX_LOOK_BACK_DAYS),
                 settings.minimumControlCount(),
-                VerificationParameters.METHOD_VERSION,
+                selectMethodVersion(control.getState()),
                 EventParticipants.describeEvent(event, gridSeconds, control.getRegionTimeMillis()),
                 method.source());
+    }
+
+    /** Release 0.3.0 can neither compute nor audit a method version above 5. */
+    static int selectMethodVersion(CellState state) {
+        return state.isAtLeastVersion7() ? VerificationParameters.METHOD_VERSION : 5;
     }
 
     /** Other dates stay out of the parameters, so that they cause no new version. */

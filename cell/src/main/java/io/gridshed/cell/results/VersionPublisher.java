@@ -178,7 +178,7 @@ final class VersionPublisher {
             request.getMembersList()
                     .forEach(listed -> homes.addHomes(listed.getHomeHashesList(), listed.getExcludedTimesList()));
             ResourceMembers members =
-                    calculator.findMembers(cut, parameters, store.getVersions(request.getEventId()), homes);
+                    calculator.findMembers(cut, readings, store.getVersions(request.getEventId()), homes);
             ReadingSource meters = parameters.resolveSource() == MeterSource.DEVICES
                     ? source
                     : premises.createHomeSource(parameters.intervalSeconds(), members::getMemberId);
@@ -327,7 +327,8 @@ final class VersionPublisher {
                         previousManifest == null ? 1 : previousManifest.version() + 1),
                 previous == null ? "" : previous.published().hash(),
                 stage,
-                describeReason(request.getReason(), previousManifest) + describeLookBack(requested, parameters),
+                describeReason(request.getReason(), previousManifest, parameters)
+                        + describeLookBack(requested, parameters),
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
                 new RegionalManifest.Cut(cut.controlIndex(), attemptId),
                 parameters,
@@ -399,14 +400,15 @@ final class VersionPublisher {
                 .asRuntimeException();
     }
 
-    private static String describeReason(String reason, @Nullable RegionalManifest previous) {
-        return previous == null || previous.parameters().resolveMethodVersion() == VerificationParameters.METHOD_VERSION
+    private static String describeReason(
+            String reason, @Nullable RegionalManifest previous, VerificationParameters parameters) {
+        return previous == null || previous.parameters().resolveMethodVersion() == parameters.resolveMethodVersion()
                 ? reason
                 : "%s; the method version changed from %d to %d"
                         .formatted(
                                 reason,
                                 previous.parameters().resolveMethodVersion(),
-                                VerificationParameters.METHOD_VERSION);
+                                parameters.resolveMethodVersion());
     }
 
     private static String describeLookBack(VerificationParameters requested, VerificationParameters retained) {

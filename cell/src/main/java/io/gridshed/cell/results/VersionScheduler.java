@@ -274,7 +274,7 @@ final class VersionScheduler {
     /** Method versions divide shared intervals differently, so a mix of them could credit one interval to two events. */
     private boolean sharesIntervalsWithNewerMethod(Candidate event, RegionalManifest newest) {
         int methodVersion = newest.parameters().resolveMethodVersion();
-        if (methodVersion == VerificationParameters.METHOD_VERSION) {
+        if (methodVersion >= VersionCalculator.selectMethodVersion(control.getState())) {
             return false;
         }
         EventHistory history = control.getState().getEventHistory();

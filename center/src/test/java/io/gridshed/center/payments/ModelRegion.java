@@ -153,7 +153,14 @@ final class ModelRegion {
         var homes = new ResourceHomes();
         homes.addHomes(homeIds.stream().map(ResourceHomes::hashHomeId).toList(), List.of());
         var members = new ResourceMembers(
-                getEvent(), List.of(), state.getRegistry(), parameters, List.of(), _ -> List.of(), homes);
+                getEvent(),
+                List.of(),
+                state.getRegistry(),
+                parameters,
+                List.of(),
+                _ -> List.of(),
+                homes,
+                (_, _, _) -> null);
         return SummedLoad.computeLoad(
                 parameters,
                 WindowIntervals.listDispatchedPeriods(getEvent()),

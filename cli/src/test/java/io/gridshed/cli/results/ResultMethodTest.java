@@ -161,7 +161,7 @@ class ResultMethodTest extends OneRegionFixture {
 
         ResultVersion restated = cluster.client.requestVersion("E1");
 
-        assertThat(restated.event().manifest().reason()).contains("the method version changed from 1 to 5");
+        assertThat(restated.event().manifest().reason()).contains("the method version changed from 1 to 6");
         assertThat(runCommand("diff", "E1")).contains("method_version_changed");
         assertThat(exportAndAudit("E1")).contains("Shed ");
         waitForVersionCount("E2", 2);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One device's or home's curtailment periods in all events, and the division of its intervals among those events.
  *
- * <p>The division reads no reading, and does not know for which event it is asked. No log entry after an interval's end takes
- * that interval from an event, so versions with different cuts agree.
+ * <p>The division does not know for which event it is asked. No log entry after an interval's end takes that interval from an
+ * event, and only an earlier reading does, so versions with different cuts agree.
  */
 final class DeviceTimeline {
     /**
@@ -30,6 +30,14 @@ final class DeviceTimeline {
             @Nullable Range<Long> missedPause) {
         boolean overlapsRange(long fromMillis, long toMillis) {
             return startMillis < toMillis && endMillis > fromMillis;
+        }
+
+        Period withEnd(long newEndMillis) {
+            Range<Long> missed = missedPause == null || missedPause.lowerEndpoint() >= newEndMillis
+                    ? null
+                    : missedPause.intersection(Range.lessThan(newEndMillis));
+            return new Period(
+                    extent, commandIndex, startMillis, newEndMillis, deviceIndex, weight, overrunEndMillis, missed);
         }
 
         /** Returns whether an interval is in this period's overrun, or in a pause that it missed. */
@@ -77,6 +85,24 @@ final class DeviceTimeline {
                 index--;
             }
             periods.add(index, period);
+        }
+    }
+
+    /** Ends each period where its device is known to have had another event's newer command. Call it after the last {@link #addPeriod}. */
+    void endDisplacedPeriods(AppliedCommands commands) {
+        for (int index = periods.size() - 2; index >= 0; index--) {
+            Period older = periods.get(index);
+            long endMillis = older.endMillis;
+            for (Period newer : periods.subList(index + 1, periods.size())) {
+                if (newer.deviceIndex == older.deviceIndex && !newer.extent.equals(older.extent)) {
+                    endMillis = Math.min(endMillis, commands.findEndMillis(older, newer));
+                }
+            }
+            if (endMillis <= older.startMillis) {
+                periods.remove(index);
+            } else if (endMillis < older.endMillis) {
+                periods.set(index, older.withEnd(endMillis));
+            }
         }
     }
 

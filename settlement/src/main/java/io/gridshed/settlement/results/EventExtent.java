@@ -111,6 +111,10 @@ final class EventExtent {
         return event;
     }
 
+    long getRampInStartMillis() {
+        return window.rampInStartMillis();
+    }
+
     long getReboundEndMillis() {
         return reboundEndMillis;
     }

@@ -82,7 +82,7 @@ public final class EventParticipants implements ParticipantPages {
 
     /**
      * @param creditedIntervals those that no treated device may own; see {@link LostResults#listCreditedIntervals}
-     * @param statusLoader see {@link ReportedCredit}
+     * @param statusLoader returns blocks with applied indexes
      */
     public EventParticipants(
             CellEvent event,
@@ -106,7 +106,7 @@ public final class EventParticipants implements ParticipantPages {
         treated = roster.getTreatedDevices();
         participants = roster.getParticipants();
         separatedDevices = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
-        ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
+        ownership = new IntervalOwnership(event, otherEvents, participants, parameters, statusLoader);
         commands = new EventCommands(event, parameters);
         units = new EventUnits(registry.getUnits(), strata);
         treatedHomes = new TreatedHomes(roster, strata, registry.getUnits().getHomes(), mapper);

@@ -17,6 +17,7 @@ import io.gridshed.settlement.verification.IntervalRange;
 import io.gridshed.settlement.verification.IntervalShare;
 import io.gridshed.settlement.verification.OtherHome;
 import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.ReadingLoader;
 import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.UnitSpan;
 import io.gridshed.settlement.verification.VerificationParameters;
@@ -68,7 +69,8 @@ public final class HomeParticipants implements ParticipantPages {
             DeviceRegistry registry,
             VerificationParameters parameters,
             List<IntervalRange> creditedIntervals,
-            IntFunction<List<ResultRow>> readPublishedPage) {
+            IntFunction<List<ResultRow>> readPublishedPage,
+            ReadingLoader statusLoader) {
         this.readPublishedPage = readPublishedPage;
         this.event = event;
         this.registry = registry;
@@ -84,7 +86,7 @@ public final class HomeParticipants implements ParticipantPages {
                 readPublishedPage,
                 RoaringBitmap.or(
                         otherEvents.stream().map(CellEvent::selectedDevices).iterator()));
-        ownership = new IntervalOwnership(event, otherEvents, homes.getAllDevices(), parameters);
+        ownership = new IntervalOwnership(event, otherEvents, homes.getAllDevices(), parameters, statusLoader);
         RoaringBitmap separated = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
         Map<Substratum, Integer> substrata = new HashMap<>(Map.of(new Substratum(List.of(), false), 0));
         homes.getFirstDevices()

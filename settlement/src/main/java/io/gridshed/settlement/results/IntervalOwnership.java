@@ -13,6 +13,7 @@ import io.gridshed.settlement.verification.CurtailedSpan;
 import io.gridshed.settlement.verification.CurtailedSpan.Source;
 import io.gridshed.settlement.verification.IntervalRange;
 import io.gridshed.settlement.verification.IntervalShare;
+import io.gridshed.settlement.verification.ReadingLoader;
 import io.gridshed.settlement.verification.VerificationParameters;
 import io.gridshed.settlement.verification.Verifier;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -45,6 +46,7 @@ final class IntervalOwnership {
     record Member(String deviceId, int deviceIndex, boolean isTreated, long surveyMillis, int firstOffset) {}
 
     private final VerificationParameters parameters;
+    private final ReadingLoader statusLoader;
     private final long windowStartMillis;
     private final long intervalMillis;
     private final int windowCount;
@@ -68,8 +70,10 @@ final class IntervalOwnership {
             CellEvent event,
             List<CellEvent> otherEvents,
             RoaringBitmap participants,
-            VerificationParameters parameters) {
+            VerificationParameters parameters,
+            ReadingLoader statusLoader) {
         this.parameters = parameters;
+        this.statusLoader = statusLoader;
         windowStartMillis = parameters.windowStart().toEpochMilli();
         intervalMillis = parameters.intervalSeconds() * 1000L;
         windowCount = parameters.countWindowIntervals();
@@ -110,6 +114,8 @@ final class IntervalOwnership {
             for (EventExtent extent : Iterables.concat(List.of(ownExtent), otherExtents)) {
                 extent.fillTimelines(firstIndex, slot -> bySlot.computeIfAbsent(slot, (int _) -> new DeviceTimeline()));
             }
+            var commands = new AppliedCommands(parameters, statusLoader, Verifier.PAGE_SIZE);
+            bySlot.values().forEach(timeline -> timeline.endDisplacedPeriods(commands));
         }
         return bySlot;
     }
@@ -124,6 +130,7 @@ final class IntervalOwnership {
             return null;
         }
         ownExtent.fillHomeTimeline(deviceIndexes, timeline);
+        timeline.endDisplacedPeriods(new AppliedCommands(parameters, statusLoader, /* blockDeviceCount= */ 1));
         return timeline;
     }
 

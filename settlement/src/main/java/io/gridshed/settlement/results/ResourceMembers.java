@@ -16,6 +16,7 @@ import io.gridshed.settlement.verification.IntervalShare;
 import io.gridshed.settlement.verification.MeterSource;
 import io.gridshed.settlement.verification.OtherHome;
 import io.gridshed.settlement.verification.Participant;
+import io.gridshed.settlement.verification.ReadingLoader;
 import io.gridshed.settlement.verification.ResultRow;
 import io.gridshed.settlement.verification.VerificationParameters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -58,7 +59,8 @@ public final class ResourceMembers implements ParticipantPages {
             VerificationParameters parameters,
             List<IntervalRange> creditedIntervals,
             IntFunction<List<ResultRow>> readPublishedPage,
-            ResourceHomes homes) {
+            ResourceHomes homes,
+            ReadingLoader statusLoader) {
         this.event = event;
         this.registry = registry;
         this.parameters = parameters;
@@ -77,7 +79,7 @@ public final class ResourceMembers implements ParticipantPages {
                         devices.add(deviceIndex);
                     }
                 });
-        ownership = new IntervalOwnership(event, otherEvents, devices, parameters);
+        ownership = new IntervalOwnership(event, otherEvents, devices, parameters, statusLoader);
     }
 
     public RoaringBitmap getMeters() {

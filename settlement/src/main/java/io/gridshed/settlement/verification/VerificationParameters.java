@@ -43,7 +43,7 @@ public record VerificationParameters(
         @Nullable EventFacts event,
         @Nullable MeterSource source) {
     /** The method version of every new result. */
-    public static final int METHOD_VERSION = 5;
+    public static final int METHOD_VERSION = 6;
 
     public static final int MAX_LOOK_BACK_DAYS = 45;
     public static final int DEFAULT_MINIMUM_CONTROL_COUNT = 150;

@@ -252,7 +252,14 @@ final class VerifiedLoop {
                 .filter(other -> !other.getEventId().equals(event.getEventId()))
                 .toList();
         ParticipantPages pages = source == MeterSource.PREMISES
-                ? new HomeParticipants(event, others, region.state.getRegistry(), parameters, List.of(), _ -> List.of())
+                ? new HomeParticipants(
+                        event,
+                        others,
+                        region.state.getRegistry(),
+                        parameters,
+                        List.of(),
+                        _ -> List.of(),
+                        (_, _, _) -> null)
                 : new EventParticipants(event, others, region.state.getRegistry(), parameters);
         List<Participant> participants = IntStream.range(0, pages.countPages())
                 .boxed()
