@@ -2,6 +2,7 @@ package io.gridshed.centerstate;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.gridshed.cellstate.EventScopes;
@@ -31,11 +32,11 @@ import io.gridshed.registry.device.VendorGroups;
 import io.gridshed.registry.format.Bitmaps;
 import io.gridshed.registry.format.StateVersion;
 import io.gridshed.registry.store.MemoryRecordStore;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -79,6 +81,7 @@ public final class DeviceDirectory {
     private final List<AtomicInteger> deviceCounts = new CopyOnWriteArrayList<>();
 
     private final IntConsumer beforeListingChange;
+    private final AtomicLong layoutVersion = new AtomicLong();
 
     private DecodedBatch lastBatch = new DecodedBatch(List.of(), List.of());
 
@@ -277,19 +280,37 @@ public final class DeviceDirectory {
                         .toList());
     }
 
-    /** Returns the number of devices of each of {@code feeders} in each region. */
-    public Map<String, Multiset<String>> countFeederDevices(Collection<String> feeders) {
-        Int2ObjectMap<Multiset<String>> regionsByValue = new Int2ObjectOpenHashMap<>();
-        Map<String, Multiset<String>> regionsByFeeder = new TreeMap<>();
-        for (int index : table.findDevicesByName(DeviceField.FEEDER, feeders)) {
+    /** Returns the number of devices in each region, for those of {@code feeders} that are in several. It reads two columns once. */
+    public Map<String, Multiset<String>> countDividedFeederDevices(Set<String> feeders) {
+        int[] firstLocations = IntArrays.EMPTY_ARRAY;
+        var dividedValues = new BitSet();
+        Set<String> dividedFeeders = new HashSet<>();
+        for (int index = 0, deviceCount = getDeviceCount(); index < deviceCount; index++) {
             int value = table.getValue(DeviceField.FEEDER, index);
-            if (!regionsByValue.containsKey(value)) {
-                regionsByValue.put(value, HashMultiset.create());
-                regionsByFeeder.put(table.getName(DeviceField.FEEDER, index), regionsByValue.get(value));
+            int location = locationIndexes.getValue(index) + 1;
+            firstLocations = IntArrays.grow(firstLocations, value + 1);
+            if (firstLocations[value] == 0) {
+                firstLocations[value] = location;
+            } else if (firstLocations[value] != location && !dividedValues.get(value)) {
+                dividedValues.set(value);
+                dividedFeeders.add(table.getName(DeviceField.FEEDER, index));
             }
-            regionsByValue.get(value).add(getFinalRegion(index));
+        }
+        Map<String, Multiset<String>> regionsByFeeder = new TreeMap<>();
+        for (String feeder : Sets.intersection(dividedFeeders, feeders)) {
+            Multiset<String> regions = HashMultiset.create();
+            table.findDevicesByName(DeviceField.FEEDER, List.of(feeder))
+                    .forEach((int index) -> regions.add(getFinalRegion(index)));
+            if (regions.elementSet().size() > 1) {
+                regionsByFeeder.put(feeder, regions);
+            }
         }
         return regionsByFeeder;
+    }
+
+    /** Returns a number that changes with every device's addition, move, removal or new feeder. It is local to this object. */
+    public long getLayoutVersion() {
+        return layoutVersion.get();
     }
 
     /** Returns whether any device has {@code program}. */
@@ -428,6 +449,7 @@ public final class DeviceDirectory {
             deviceCounts.get(values[0]).addAndGet(values.length);
             locationIndexes.setValues(getDeviceCount(), values, values.length);
             table.publishDevices();
+            layoutVersion.incrementAndGet();
         }
         return knownDevices;
     }
@@ -450,6 +472,9 @@ public final class DeviceDirectory {
             table.setValue(DeviceField.HAS_FORMER_CONNECTOR, index, 1);
         }
         table.setRecord(index, device);
+        if (!listing.getFeeder().equals(device.getFeeder())) {
+            layoutVersion.incrementAndGet();
+        }
         if (version.isAtLeastVersion7()) {
             table.setValue(DeviceField.HAS_AMBIGUOUS_GROUP, index, device.getHasAmbiguousGroup() ? 1 : 0);
         }
@@ -536,6 +561,7 @@ public final class DeviceDirectory {
         locationIndexes.setValue(index, addLocation(location));
         deviceCounts.get(locationIndexes.getValue(index)).incrementAndGet();
         table.setValue(DeviceField.IS_OWNED, index, isRemoved(index) ? 0 : 1);
+        layoutVersion.incrementAndGet();
     }
 
     private static Location createOwnedLocation(String region) {

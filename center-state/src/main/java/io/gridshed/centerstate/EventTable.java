@@ -106,6 +106,13 @@ public final class EventTable {
         return deliveries;
     }
 
+    public List<String> listUndeliveredEventIds(String region) {
+        return undeliveredEventIds.stream()
+                .filter(eventId ->
+                        isUndelivered(getEvent(eventId).getSharesOrDefault(region, Share.getDefaultInstance())))
+                .toList();
+    }
+
     /** Returns the time after which no region curtails, counting the regions that follow an earlier revision. */
     public static long getHardEndMillis(EventRecord event) {
         return event.getSharesMap().values().stream()

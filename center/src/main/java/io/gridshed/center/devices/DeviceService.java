@@ -183,13 +183,14 @@ public final class DeviceService {
         }
         DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         List<String> deviceIds = request.deviceIds();
-        int[] indexes = deviceIds == null
-                ? IntStream.range(0, directory.getDeviceCount()).toArray()
-                : deviceIds.stream()
-                        .mapToInt(deviceId -> getEnrolledDeviceIndex(directory, deviceId))
-                        .toArray();
+        int deviceCount = directory.getDeviceCount();
+        int[] listedIndexes = requireNonNullElse(deviceIds, List.<String>of()).stream()
+                .mapToInt(deviceId -> getEnrolledDeviceIndex(directory, deviceId))
+                .toArray();
+        Supplier<IntStream> streamIndexes =
+                () -> deviceIds == null ? IntStream.range(0, deviceCount) : Arrays.stream(listedIndexes);
         var deriver = new DeviceKeyDeriver(deviceSecrets);
-        checkSecrets(deriver, Arrays.stream(indexes).map(directory::getKeyGeneration));
+        checkSecrets(deriver, streamIndexes.get().map(directory::getKeyGeneration));
         runner.commitRequest(
                 new Caller(principal, UUID.randomUUID().toString()),
                 "export_credentials",
@@ -202,7 +203,8 @@ public final class DeviceService {
         CellMap cellMap = getConfig.get().getCellMap();
         List<String> columns = List.of("device_id", "key", "bootstrap_nodes", "region", "cell");
         var writer = new CsvWriter(output, cellMap.hasSplitRegion() ? columns : columns.subList(0, columns.size() - 1));
-        for (int index : indexes) {
+        for (var indexes = streamIndexes.get().iterator(); indexes.hasNext(); ) {
+            int index = indexes.nextInt();
             String finalRegion = directory.getFinalRegion(index);
             // A restore of the center can lose a pending move. If it completes, its source redirects the device.
             String region = directory.getRegion(index);

@@ -2,53 +2,55 @@ package io.gridshed.center.events;
 
 import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.centerstate.CenterState;
+import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.proto.cell.FeederFractions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the limit of a feeder that has devices in several regions as those devices are divided. Thread-safe. */
 public final class FeederLimitSplitter {
     /** Every revision of an event has the fractions. */
     private static final int MAX_LISTED_COUNT = 500;
 
-    /** @param outboxSequence rises with every change of a device or a limit */
-    private record Split(long outboxSequence, Map<String, FeederFractions> fractionsByRegion) {}
+    /** What the fractions depend on. A restored snapshot has another directory. */
+    private record Inputs(DeviceDirectory directory, long layoutVersion, Set<String> feeders) {}
+
+    private record Split(Inputs inputs, Map<String, FeederFractions> fractionsByRegion) {}
 
     private final CenterReplica replica;
-    private volatile Split lastSplit = new Split(-1, Map.of());
+    private volatile @Nullable Split lastSplit;
 
     public FeederLimitSplitter(CenterReplica replica) {
         this.replica = replica;
     }
 
-    /** Returns the fractions by region. It scans the directory if a feeder has a limit, and the registry has changed. */
+    /** Returns the fractions by region. It scans the directory if a feeder has a limit, and a device has been added or moved. */
     public Map<String, FeederFractions> getFractions() {
-        long sequence = replica.readState(state -> state.getOutbox().getLastSequence());
+        Inputs inputs = replica.readState(state -> new Inputs(
+                state.getDirectory(),
+                state.getDirectory().getLayoutVersion(),
+                state.getPolicies().getFeederLimits().keySet()));
         Split split = lastSplit;
-        if (split.outboxSequence() != sequence) {
-            split = new Split(sequence, computeFractions());
+        if (split == null || !split.inputs().equals(inputs)) {
+            split = new Split(inputs, computeFractions(inputs));
             lastSplit = split;
         }
         return split.fractionsByRegion();
     }
 
-    private Map<String, FeederFractions> computeFractions() {
-        Set<String> feeders =
-                replica.readState(state -> state.getPolicies().getFeederLimits().keySet());
-        if (feeders.isEmpty()) {
+    private static Map<String, FeederFractions> computeFractions(Inputs inputs) {
+        if (inputs.feeders().isEmpty()) {
             return Map.of();
         }
         Map<String, Map<String, Double>> fractionsByRegion = new TreeMap<>();
-        replica.readState(CenterState::getDirectory).countFeederDevices(feeders).forEach((feeder, regions) -> {
-            if (regions.elementSet().size() > 1) {
-                regions.forEachEntry((region, count) -> fractionsByRegion
+        inputs.directory()
+                .countDividedFeederDevices(inputs.feeders())
+                .forEach((feeder, regions) -> regions.forEachEntry((region, count) -> fractionsByRegion
                         .computeIfAbsent(region, _ -> new TreeMap<>())
-                        .put(feeder, (double) count / regions.size()));
-            }
-        });
+                        .put(feeder, (double) count / regions.size())));
         return Map.copyOf(Maps.transformValues(fractionsByRegion, FeederLimitSplitter::listSmallest));
     }
 

@@ -100,10 +100,7 @@ public final class RegionService {
                     status.map(RegionStatus::getExemptCount).orElse(null),
                     status.map(RegionStatus::getOptedOutCount).orElse(null),
                     state.getOutbox().countChanges(List.of(cell), Long.MAX_VALUE),
-                    state.getEvents().listDeliveries().stream()
-                            .filter(delivery -> delivery.region().equals(cell))
-                            .map(delivery -> delivery.spec().getEventId())
-                            .toList(),
+                    state.getEvents().listUndeliveredEventIds(cell),
                     visibleName,
                     List.of());
         });
