@@ -225,6 +225,8 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 ## Simulator and checkers
 
 - [A binary history, checked in partitions](binary-history.md)
+- [Flat state in the simulator](flat-simulator.md)
+- [One command per machine](many-machines.md)
 - [Running millions of agents in one process](simulator-event-loops.md)
 - [The simulator's CPU per datagram, and the set-up of a run](simulator-cost.md)
 - [A simulator that hides less](simulator-strictness.md)

@@ -33,6 +33,7 @@ A history of `peak-event` with 1M devices and 6.7M rows in its device logs, reco
 For the 1M devices, both forms gave the same count of cases for every promise, and the same report but for 1 ms in two status latencies.
 0.3.0's own checker counts the same cases in the output of `history export`, which took 4.6 s.
 Every test of the checkers and of the report now also runs with each device in a partition of its own, and asserts an equal result.
+[flat-simulator.md](flat-simulator.md) has the cost of writing, which fell to a seventh.
 
 ## What it costs
 
