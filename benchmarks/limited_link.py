@@ -2,7 +2,7 @@
 """Times events and cancels on a cell whose three nodes each have a link of limited packet rate.
 
 It needs root, iproute2 and tbf, and creates all its links in network namespaces of its own. The second event and its cancel
-each lose half of the link's rate after a second. For each step it prints the pushes per command, and the utilization: the
+each lose half of the link's rate after 1.5 s. For each step it prints the pushes per command, and the utilization: the
 exchanges that 95% of the commands need at the homes' loss rate, as a share of those that an echo program completes meanwhile.
 """
 
@@ -27,9 +27,9 @@ CENTER_HOST = "10.78.0.1"
 # A packet is charged at least this length, so that the rate is one of datagrams. 50,000 a second are 267 Mbit/s.
 MIN_PACKET_BYTES = 667
 LOSS = 0.05
-STEP_INTERVAL_S = 16
+STEP_INTERVAL_S = 18
 FIRST_STEP_S = 5
-HALVING_DELAY_S = 1
+HALVING_DELAY_S = 1.5
 
 
 def run_shell(command: str) -> str:
@@ -144,10 +144,11 @@ def start_cluster(stack: ExitStack, gridshed: str, output_directory: Path, links
         f" --hosts center={CENTER_HOST} --hosts north={','.join(link.host for link in links)}"
     )
     prefixes = {"center-1": []} | {f"north-{index + 1}": link.in_node.split() for index, link in enumerate(links)}
+    environment = os.environ | {"GRIDSHED_JAVA_OPTIONS": os.environ.get("GRIDSHED_SERVER_JAVA_OPTIONS", "")}
     for node_id, prefix in prefixes.items():
         command = [*prefix, gridshed, "server", "--supervised", "--config", data_directory / "cluster.yaml", "--node", node_id]
         log_file = stack.enter_context(open(output_directory / f"{node_id}.log", "w"))
-        stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file))
+        stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log_file, stderr=log_file, env=environment))
     deadline_s = time.monotonic() + 120
     while subprocess.run([gridshed, "cluster", "status", "--data-dir", data_directory], capture_output=True).returncode != 0:
         if time.monotonic() > deadline_s:
@@ -195,7 +196,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=lambda text: Path(text).resolve())
     parser.add_argument("--gridshed", default="./gridshed", help="the launcher to measure")
-    parser.add_argument("--device-count", type=int, default=400_000, help="three quarters of them are commanded")
+    parser.add_argument("--device-count", type=int, default=600_000, help="three quarters of them are commanded")
     parser.add_argument("--packets-per-s", type=int, default=50_000)
     parser.add_argument("--queue-length", type=int, default=1000, help="in datagrams of 100 bytes")
     parser.add_argument("--bottleneck", choices=("node", "router"), default="router", help="where outbound packets queue")

@@ -43,6 +43,7 @@ public final class CongestionController {
     private static final double MIN_YIELD = 0.2;
     private static final double OUTAGE_YIELD = 0.05;
     private static final int OUTAGE_MEMORY_MILLIS = 1000;
+    private static final int DROP_MEMORY_MILLIS = 2000;
     private static final double YIELD_TOLERANCE = 0.96;
     private static final double TOLERATED_DEVIATION_COUNT = 2.2;
     private static final double MIN_SURPLUS_FACTOR = 1.4;
@@ -105,7 +106,7 @@ public final class CongestionController {
     private double onsetRate;
     private double minYield;
     private boolean hasDropped;
-    private long droppedMillis = -OUTAGE_MEMORY_MILLIS;
+    private volatile long droppedMillis = -DROP_MEMORY_MILLIS;
     private long outageMillis = -OUTAGE_MEMORY_MILLIS;
     private long congestedMillis = -MAX_PERIOD_GAP_MILLIS - 1;
 
@@ -152,6 +153,11 @@ public final class CongestionController {
     /** Returns the nominal rate, or less for a while after congestion at a lower rate. */
     double getLinkRate() {
         return publishedLinkRate;
+    }
+
+    /** Returns whether the link has dropped datagrams in the last seconds. The nodes' own connections then stall too. */
+    boolean hasRecentDrops(long nowMillis) {
+        return nowMillis - droppedMillis < DROP_MEMORY_MILLIS;
     }
 
     int getQueueDelayMillis() {
@@ -362,7 +368,8 @@ public final class CongestionController {
             isInBurst = deliveryRate > peakDeliveryRate / 2;
             return;
         }
-        rate += IDLE_DECAY_PER_INTERVAL * Math.max(0, INITIAL_RATE_FRACTION * nominalRate - rate);
+        rate += (hasDropped ? IDLE_GROWTH_FACTOR - 1 : IDLE_DECAY_PER_INTERVAL)
+                * Math.max(0, INITIAL_RATE_FRACTION * nominalRate - rate);
         startRate = rate;
         startLinkRate = linkRate;
         hadDropped = hasDropped;

@@ -88,6 +88,10 @@ final class DatagramBudget {
         }
     }
 
+    boolean hasRecentDrops() {
+        return congestion.hasRecentDrops(nowMillis);
+    }
+
     boolean hasSlowLink() {
         return congestion.hasSlowLink();
     }

@@ -138,8 +138,8 @@ final class PushScheduler {
             urgencyMillis = nowMillis;
             digests.reportCommandChange();
         }
-        releases.standby().advanceTo(nowMillis, isBusy);
-        curtailments.standby().advanceTo(nowMillis, isBusy);
+        releases.standby().advanceTo(nowMillis, isBusy, budget.hasRecentDrops());
+        curtailments.standby().advanceTo(nowMillis, isBusy, budget.hasRecentDrops());
         isSendWindowOpen = false;
         if (hasQueuedPushes(curtailments)) {
             barriers.requestBarrier();

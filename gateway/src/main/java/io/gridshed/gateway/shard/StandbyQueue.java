@@ -18,6 +18,9 @@ final class StandbyQueue {
 
     private static final int POLL_INTERVAL_MILLIS = 10;
 
+    /** Applies to a primary whose digests stop during congestion. TCP needs that long to repair several losses in a row. */
+    private static final int CONGESTED_DELAY_FACTOR = 4;
+
     /** A busy shard takes nothing over from a working primary, and checks a cohort only to bound its memory. */
     private static final int BUSY_CHECK_INTERVAL_MILLIS = 5000;
 
@@ -85,8 +88,12 @@ final class StandbyQueue {
         nextPollMillis = nowMillis;
     }
 
-    /** @param isBusy whether this shard has first pushes to send or late confirmations, as other nodes then have too */
-    void advanceTo(long nowMillis, boolean isBusy) {
+    /**
+     * @param hasBacklog whether this shard has first pushes to send or late confirmations, as other nodes then have too
+     * @param hasRecentDrops whether this node's link has been full, so that digests may be late
+     */
+    void advanceTo(long nowMillis, boolean hasBacklog, boolean hasRecentDrops) {
+        boolean isBusy = hasBacklog || hasRecentDrops;
         busyMillis = isBusy ? nowMillis : busyMillis;
         if (nowMillis < nextPollMillis) {
             return;
@@ -103,7 +110,10 @@ final class StandbyQueue {
                 checkProgress(cohort, nowMillis);
             }
             if (!cohort.slots.isEmpty()) {
-                cohort.isPrimarySilent = devices.getSilenceMillis().applyAsInt(cohort.slots.topInt()) >= delayMillis;
+                int silenceMillis = devices.getSilenceMillis().applyAsInt(cohort.slots.topInt());
+                boolean wasHeard = silenceMillis < nowMillis - cohort.createdMillis - MERGE_MILLIS;
+                cohort.isPrimarySilent =
+                        silenceMillis >= (wasHeard && hasRecentDrops ? CONGESTED_DELAY_FACTOR : 1) * delayMillis;
                 hasSilentPrimary |= cohort.isPrimarySilent;
                 hasSlowPrimary |= cohort.isPrimarySlow;
             }
