@@ -26,7 +26,7 @@ final class ArmChecker {
     }
 
     void checkEvents() {
-        for (String region : SimulatedCluster.REGIONS) {
+        for (String region : cluster.listCells()) {
             CellStateMachine state = cluster.getCellState(region);
             state.getEventHistory().listEvents(0, Long.MAX_VALUE).stream()
                     .filter(event ->

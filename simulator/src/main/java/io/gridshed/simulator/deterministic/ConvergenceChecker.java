@@ -42,7 +42,7 @@ record ConvergenceChecker(
         return findOperatorWork()
                 .or(() -> findFirst(cluster.listServers(), this::findServerWork))
                 .or(() -> cluster.getCenter().getFirst().getProgram().readState(this::findCenterWork))
-                .or(() -> findFirst(SimulatedCluster.REGIONS, this::findRegionWork))
+                .or(() -> findFirst(cluster.listCells(), this::findRegionWork))
                 .or(() -> findFirst(homes, this::findDeviceWork))
                 .or(() -> findFirst(equipment, this::findEquipmentWork))
                 .or(new ObservationChecker(context, cluster, homes, equipment)::findMissingObservation);
@@ -91,7 +91,7 @@ record ConvergenceChecker(
     private Optional<String> findCenterWork(CenterState state) {
         return describeUnless(
                 state.getDirectory().getDeviceCount() == homes.size() + equipment.size()
-                        && state.getOutbox().countChanges(SimulatedCluster.REGIONS, Long.MAX_VALUE) == 0
+                        && state.getOutbox().countChanges(cluster.listCells(), Long.MAX_VALUE) == 0
                         && state.getEvents().listDeliveries().isEmpty(),
                 "the center has undelivered changes");
     }
@@ -126,12 +126,12 @@ record ConvergenceChecker(
     }
 
     private Optional<String> findDeviceWork(SimulatedHome home) {
-        List<CellStateMachine> owners = SimulatedCluster.REGIONS.stream()
+        List<CellStateMachine> owners = cluster.listCells().stream()
                 .map(region -> cluster.getCellPrograms(region).getFirst().getState())
                 .filter(state -> isOwner(state.getRegistry(), home.deviceId))
                 .toList();
         return describeUnless(owners.size() == 1, "has owner_count=" + owners.size())
-                .or(() -> findFirst(SimulatedCluster.REGIONS, region -> findMissingRedirect(home, region)))
+                .or(() -> findFirst(cluster.listCells(), region -> findMissingRedirect(home, region)))
                 .or(() -> describeUnless(home.isConnected(), "is not connected"))
                 .or(() -> describeUnless(hasUploadedReadings(home), "has unacknowledged readings"))
                 .or(() -> findShadowDifference(home, owners.getFirst()))
@@ -140,7 +140,7 @@ record ConvergenceChecker(
 
     private Optional<String> findEquipmentWork(SimulatedEquipment device) {
         return describeUnless(
-                SimulatedCluster.REGIONS.stream()
+                cluster.listCells().stream()
                         .map(cluster::getCellState)
                         .filter(state -> isOwner(state.getRegistry(), device.deviceId))
                         .map(state -> state.getShadows()

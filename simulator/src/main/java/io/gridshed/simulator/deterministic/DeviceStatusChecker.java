@@ -48,7 +48,7 @@ final class DeviceStatusChecker {
     void startChecks() {
         context.queue().scheduleTask(CHECK_INTERVAL_MICROS, () -> {
             homes.forEach(this::checkShownEnd);
-            for (String region : SimulatedCluster.REGIONS) {
+            for (String region : cluster.listCells()) {
                 long committedIndex = cluster.getCellState(region).getAppliedIndex();
                 // Only such a node can pass the read barrier of a request.
                 cluster.getCellPrograms(region).stream()

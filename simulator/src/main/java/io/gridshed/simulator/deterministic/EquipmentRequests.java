@@ -27,16 +27,17 @@ final class EquipmentRequests extends RequestSource {
 
     /** Returns the identifiers of the new devices. */
     List<String> createEquipment(SimulatedConnectors connectors, String region) {
-        List<SimulatedEquipment> created = IntStream.range(
-                        0, context.parameters().hasConnectors() ? DEVICES_PER_REGION : 0)
-                .mapToObj(index -> new SimulatedEquipment(context, connectors, region + "-charger-" + index, region))
-                .toList();
-        created.forEach(SimulatedEquipment::pollConnection);
-        equipment.addAll(created);
-        return created.stream().map(device -> device.deviceId).toList();
+        List<String> deviceIds = IntStream.range(0, context.parameters().hasConnectors() ? DEVICES_PER_REGION : 0).mapToObj(index -> region + "-charger-" + index).toList();
+        for (String deviceId : deviceIds) {
+            cluster.awaitPlacement(deviceId, region, cell -> {
+                equipment.add(new SimulatedEquipment(context, connectors, deviceId, cell));
+                equipment.getLast().pollConnection();
+            });
+        }
+        return deviceIds;
     }
 
-    void startRequests() {
+void startRequests() {
         if (!equipment.isEmpty()) {
             long faultMicros = context.parameters().faultMicros();
             context.repeatDuringFaults(

@@ -103,7 +103,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     void recordReadings() {
         long startMillis = EventQueue.START_MICROS / 1000;
         int intervalCount = (int) ((context.getNowMicros() / 1000 - startMillis) / INTERVAL_MILLIS) + 1;
-        List<StoredReadings> stores = SimulatedCluster.REGIONS.stream()
+        List<StoredReadings> stores = cluster.listCells().stream()
                 .map(region -> context.random().chooseItem(cluster.getCellPrograms(region)))
                 .map(node -> readStore(node, startMillis, startMillis + intervalCount * INTERVAL_MILLIS))
                 .toList();

@@ -30,7 +30,7 @@ record ObservationChecker(
     /** Runs queries on random nodes until the faults stop. */
     void startChecks() {
         context.queue().scheduleTask(context.random().nextLong(2 * MEAN_CHECK_INTERVAL_MICROS), () -> {
-            for (String region : SimulatedCluster.REGIONS) {
+            for (String region : cluster.listCells()) {
                 CellProgram node = context.random()
                         .shuffleItems(cluster.getCellPrograms(region))
                         .getFirst();
@@ -44,7 +44,7 @@ record ObservationChecker(
 
     /** Returns why a converged cell does not know all that its devices have confirmed, if it does not. */
     Optional<String> findMissingObservation() {
-        return SimulatedCluster.REGIONS.stream()
+        return cluster.listCells().stream()
                 .flatMap(region -> cluster.getCellPrograms(region).stream())
                 .flatMap(node -> findMissingObservation(node).stream()
                         .map(reason -> "node=" + node.process.getHost().getId() + " " + reason))

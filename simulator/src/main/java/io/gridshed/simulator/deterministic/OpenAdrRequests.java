@@ -90,7 +90,7 @@ final class OpenAdrRequests extends RequestSource {
                 response -> {
                     if (response.isSuccessful()) {
                         operation.recordResponse(
-                                context.getNowMicros(), Outcome.ACKNOWLEDGED, SimulatedCluster.REGIONS);
+                                context.getNowMicros(), Outcome.ACKNOWLEDGED, cluster.listCells());
                     }
                 });
     }

@@ -153,6 +153,6 @@ final class PeriodChecker {
     }
 
     private List<CellStateMachine> listStates() {
-        return SimulatedCluster.REGIONS.stream().map(cluster::getCellState).toList();
+        return cluster.listCells().stream().map(cluster::getCellState).toList();
     }
 }

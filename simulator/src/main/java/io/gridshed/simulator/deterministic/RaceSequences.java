@@ -37,7 +37,7 @@ final class RaceSequences extends RequestSource {
 
     /** A region is paused shortly before an event's end, and resumes after it to an extension that is pending. */
     void extendEventDuringOutage() {
-        String region = random.chooseItem(SimulatedCluster.REGIONS);
+        String region = random.chooseItem(cluster.listCells());
         cluster.getCellState(region).getEvents().stream()
                 .filter(event -> event.isRunning() && events.isOwnEvent(event.getEventId()))
                 .min(comparingLong(event -> event.getSpec().getEndMillis()))

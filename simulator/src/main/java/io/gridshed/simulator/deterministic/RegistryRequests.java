@@ -81,11 +81,11 @@ final class RegistryRequests extends RequestSource {
 
     private void defineDevice(String deviceId, String region, int rowIndex, DeviceType type, String connector) {
         String feeder = EventRequests.FEEDERS.get(rowIndex % EventRequests.FEEDERS.size());
-        context.history()
-                .appendRow(
-                        HistoryTables.DEVICES,
-                        new DeviceRow(deviceId, region, feeder, type.name(), false, false, "", "", connector, "", ""));
-        fixedColumns.put(
+        cluster.awaitPlacement(deviceId, region, cell -> {
+            model.registry.addPlacement(deviceId, cell);
+            context.history().appendRow(HistoryTables.DEVICES, new DeviceRow(deviceId, region, feeder, type.name(), false, false, "", "", connector, "", cell));
+        });
+fixedColumns.put(
                 deviceId,
                 Map.of(
                         "device_id",
@@ -179,7 +179,12 @@ final class RegistryRequests extends RequestSource {
     /** Uses the one device that never moves, which finds its region again without an installer. */
     void removeAndEnrollDevice() {
         SimulatedHome home = homes.getFirst();
-        findRegion(home).ifPresent(region -> removeDevice(home, () -> enrollAgain(home, List.of(region), () -> {})));
+        findRegion(home).ifPresent(region -> {
+            if (cluster.getCellMap().isSplit(region)) {
+                operator.recordPossibleChange(Description.ofMove(List.of(home.deviceId), region));
+            }
+            removeDevice(home, () -> enrollAgain(home, List.of(region), () -> {}));
+        });
     }
 
     /** The device's credentials are installed again, as for a unit that is taken to another home. */
@@ -250,7 +255,7 @@ final class RegistryRequests extends RequestSource {
                     new DeviceCredentials(
                             home.deviceId,
                             HexFormat.of().parseHex(fields.get(1)),
-                            requireNonNull(cluster.getNodeLists().get(fields.getLast()))),
+                            requireNonNull(cluster.getNodeLists().get(fields.getLast().isEmpty() ? fields.get(fields.size() - 2) : fields.getLast()))),
                     isNewUnit);
             busyHomes.remove(home);
         });
@@ -338,7 +343,7 @@ final class RegistryRequests extends RequestSource {
             int index = state.getDirectory().findDeviceIndex(home.deviceId);
             return index == DeviceIdTable.NOT_FOUND
                     ? Optional.empty()
-                    : Optional.of(state.getDirectory().getRegion(index));
+                    : Optional.of(cluster.getCellMap().getRegion(state.getDirectory().getRegion(index)));
         });
     }
 }

@@ -80,15 +80,13 @@ final class ResultRequests extends RequestSource {
         String site = chooseSite(0.5);
         if (site.equals(CENTER)) {
             fetchEventVersions(method, eventId);
-        } else {
-            fetchRegionalVersions(method, eventId, site);
-        }
+        } else { List<String> cells = cluster.getCellMap().listCells(site); fetchRegionalVersions(method, eventId, cells.size() == 1 ? site : random.chooseItem(cells)); }
     }
 
     /** Also reads each list, so that the model knows which versions a region has, even if it refuses the request. */
     void requestRegionalResults() {
         for (String eventId : listAllEventIds()) {
-            for (String region : SimulatedCluster.REGIONS) {
+            for (String region : cluster.listCells()) {
                 fetchRegionalVersions("POST", eventId, region);
                 fetchRegionalVersions("GET", eventId, region);
             }
@@ -135,12 +133,12 @@ final class ResultRequests extends RequestSource {
         });
     }
 
-    private void fetchRegionalVersions(String method, String eventId, String region) {
+    private void fetchRegionalVersions(String method, String eventId, String cell) { String region = cluster.getCellMap().getRegion(cell);
         long sentMicros = context.getNowMicros();
         context.observer()
                 .countCaseIf(
                         method.equals("POST")
-                                && cluster.getCellState(region)
+                                && cluster.getCellState(cell)
                                         .getEventHistory()
                                         .getSealedEvents()
                                         .findKey(eventId)
@@ -150,11 +148,11 @@ final class ResultRequests extends RequestSource {
                 region,
                 ApiCall.createCall(method, REGION_PATH)
                         .withParameter("event_id", eventId)
-                        .withParameter("region", region),
+                        .withParameter("region", region).withParameter("cell", cell),
                 ResultResponses.RegionalVersions.class,
                 response -> {
                     model.results.checkVersions(
-                            new ResultModel.Chain(eventId, region),
+                            new ResultModel.Chain(eventId, cell),
                             response.versions(),
                             sentMicros,
                             context.getNowMicros());
@@ -172,7 +170,7 @@ final class ResultRequests extends RequestSource {
     private void fetchRows(String site, RegionalManifest manifest, long requestedMicros) {
         ApiCall call = ApiCall.createCall("GET", REGION_PATH + "/{version}/pages/{page}/evidence")
                 .withParameter("event_id", manifest.eventId())
-                .withParameter("region", manifest.region())
+                .withParameter("region", manifest.region()).withParameter("cell", manifest.resolveCell())
                 .withParameter("version", manifest.version())
                 .withParameter("page", 0);
         operator.fetchJson(

@@ -63,8 +63,10 @@ final class ServerFaults {
                     2 * context.parameters().serverFaultGapMicros(),
                     this::failZone);
         }
-        context.repeatDuringFaults(
-                0, 5 * EventQueue.SECOND, () -> saveDiskBackups(random.chooseItem(cluster.listServers())));
+        if (context.parameters().hasSplitRegion()) {
+            context.repeatDuringFaults(random.nextLong(20 * EventQueue.SECOND), 3 * context.parameters().serverFaultGapMicros(), this::cutSplitRegion);
+        }
+        context.repeatDuringFaults(0, 5 * EventQueue.SECOND, () -> saveDiskBackups(random.chooseItem(cluster.listServers())));
     }
 
     /** Prefers the leader of one of the site's logs. */
@@ -138,6 +140,17 @@ final class ServerFaults {
                                 .filter(server -> !servers.contains(server))
                                 .toList(),
                         context.getMaxOutageMicros());
+        }
+    }
+
+    /** Cuts the whole region off from the other sites, one cell from the center alone, or its cells from each other. */
+    private void cutSplitRegion() {
+        List<String> cells = random.shuffleItems(cluster.getCellMap().listCells("north"));
+        List<SimulatedServer<?>> region = cluster.getOperatorNodes("north");
+        switch (random.nextInt(3)) {
+            case 0 -> blockLinks(region, cluster.listServers().stream().filter(server -> !region.contains(server)).toList(), 2 * context.getMaxOutageMicros());
+            case 1 -> blockLinks(cluster.getSite(cells.getFirst()), cluster.getSite(ClusterConfig.CENTER), 2 * context.getMaxOutageMicros());
+            default -> blockLinks(cluster.getSite(cells.getFirst()), cluster.getSite(cells.getLast()), context.getMaxOutageMicros());
         }
     }
 

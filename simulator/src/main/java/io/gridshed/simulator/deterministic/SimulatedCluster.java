@@ -1,5 +1,11 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.client.config.CellMap;
+import java.util.function.Consumer;
+import io.gridshed.registry.device.DeviceIdTable;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import java.util.Optional;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -40,13 +46,15 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** The center and two regions' cells. */
+/** The center, and the two or three cells of two regions. */
 final class SimulatedCluster implements RpcNetwork {
     static final List<String> REGIONS = List.of("north", "south");
 
     private static final Pattern READ_METHOD_NAME = Pattern.compile("Read|Get|List|Quote|Query|Subscribe");
 
-    private final SimulationContext context;
+    private static final long PLACEMENT_POLL_MICROS = 200 * EventQueue.MILLISECOND;
+
+private final SimulationContext context;
     private final ClusterConfig config;
     private final ClusterSecrets secrets;
     private final Path root;
@@ -70,14 +78,14 @@ final class SimulatedCluster implements RpcNetwork {
         config = SimulatedConfiguration.createConfig(context.parameters());
         secrets = SimulatedConfiguration.writeSecrets(root.resolve("secrets"));
         metrics.config().meterFilter(MeterFilter.deny());
-        nodeLists = Maps.toMap(REGIONS, region -> BootstrapNodes.createNodeList(config, region));
+        nodeLists = Maps.toMap(listCells(), region -> BootstrapNodes.createNodeList(config, region));
         List<Host> centerHosts = createHosts(ClusterConfig.CENTER);
         LogGroup centerLog = createLog("center", centerHosts, root);
         for (Host host : centerHosts) {
             center.add(new SimulatedServer<>(
                     context, host, List.of(centerLog), process -> new CenterProgram(process, centerLog, this)));
         }
-        for (String region : REGIONS) {
+        for (String region : listCells()) {
             List<Host> hosts = createHosts(region);
             LogGroup controlLog = createLog(region + "-control", hosts, root);
             controlLog.addCommitListener(
@@ -97,6 +105,27 @@ final class SimulatedCluster implements RpcNetwork {
 
     ClusterConfig getConfig() {
         return config;
+    }
+
+    List<String> listCells() { return context.parameters().listCellNames(); }
+
+    CellMap getCellMap() { return config.getCellMap(); }
+
+    /** Returns the name under which {@link #getOperatorNodes} finds only the nodes of {@code cell}. */
+    String qualifyCell(String cell) { return getCellMap().getRegion(cell) + "/" + cell; }
+
+    /** @param name the center, a region, or a {@linkplain #qualifyCell qualified cell} */
+    List<SimulatedServer<?>> getOperatorNodes(String name) {
+        return config.resolveSites(List.of(name)).stream().flatMap(site -> getSite(site).stream()).toList();
+    }
+
+    /** Runs {@code listener} with the device's first cell, once the center has chosen it. */
+    void awaitPlacement(String deviceId, String region, Consumer<String> listener) {
+        Optional<String> cell = !getCellMap().isSplit(region) ? Optional.of(region) : readCenterState(state -> {
+            int index = state.getDirectory().findDeviceIndex(deviceId);
+            return index == DeviceIdTable.NOT_FOUND ? Optional.empty() : state.getDirectory().getOwnershipPeriods(index).findOwner(0);
+        });
+        cell.ifPresentOrElse(listener, () -> context.queue().scheduleTask(PLACEMENT_POLL_MICROS, () -> awaitPlacement(deviceId, region, listener)));
     }
 
     SimulatedArchive getArchive() {

@@ -1,5 +1,8 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.client.config.CellConfig;
+import com.google.common.collect.Lists;
+
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import io.gridshed.client.config.ClusterConfig;
@@ -24,6 +27,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** The configuration of a simulated cluster, and its secrets, all of which are 32 zero bytes. */
 final class SimulatedConfiguration {
     static final byte[] SECRET = new byte[32];
+    static final List<CellConfig> CELLS = List.of(new CellConfig("north", "north"), new CellConfig("south", "south"), new CellConfig("north-b", "north"));
 
     private static final List<Secret> DEVICE_SECRETS = List.of(new Secret(SECRET, Secret.Scope.ROOT));
     private static final int CENTER_NODE_COUNT = 3;
@@ -37,7 +41,7 @@ final class SimulatedConfiguration {
 
     static ClusterConfig createConfig(SimulationParameters parameters) {
         List<NodeConfig> nodes = new ArrayList<>();
-        for (String site : Iterables.concat(List.of(ClusterConfig.CENTER), SimulatedCluster.REGIONS)) {
+        for (String site : Iterables.concat(List.of(ClusterConfig.CENTER), parameters.listCellNames())) {
             int nodeCount = site.equals(ClusterConfig.CENTER) ? CENTER_NODE_COUNT : parameters.cellNodeCount();
             for (int number = 1; number <= nodeCount; number++) {
                 String id = site + "-" + number;
@@ -50,11 +54,9 @@ final class SimulatedConfiguration {
                         SimulationParameters.READING_INTERVAL_SECONDS,
                         SimulatedCluster.REGIONS.stream()
                                 .map(region -> new RegionConfig(region, ZoneOffset.UTC, List.of()))
-                                .toList(),
-                        nodes,
-                        Map.of())
+                                .toList(), parameters.listCells(), nodes, Map.of(), List.of(), /* topologyVersion= */ 0)
                 .withZones(parameters.listZones())
-                .withConnectors(parameters.hasConnectors() ? SimulatedConnectors.createConfigs() : List.of())
+                .withConnectors(parameters.hasConnectors() ? SimulatedConnectors.createConfigs(parameters.listCellNames()) : List.of())
                 .withSettings(
                         "center",
                         parameters.answersPendingEarly()
@@ -79,10 +81,10 @@ final class SimulatedConfiguration {
                                 4 * delaySeconds));
     }
 
-    /** Returns the key of a device that is first enrolled in {@code region}. */
-    static byte[] deriveDeviceKey(String deviceId, String region) {
+    /** Returns the key of a device that is first enrolled in {@code cell}. */
+    static byte[] deriveDeviceKey(String deviceId, String cell) {
         var deriver = new DeviceKeyDeriver(DEVICE_SECRETS);
-        return deriver.deriveKey(deviceId, deriver.getMinNewGeneration(SimulatedCluster.REGIONS.indexOf(region)));
+        return deriver.deriveKey(deviceId, deriver.getMinNewGeneration(Lists.transform(CELLS, CellConfig::name).indexOf(cell)));
     }
 
     static ClusterSecrets writeSecrets(Path directory) throws IOException {

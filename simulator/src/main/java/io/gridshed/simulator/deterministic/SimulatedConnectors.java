@@ -21,7 +21,7 @@ final class SimulatedConnectors {
     SimulatedConnectors(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
         for (ConnectorConfig connector : cluster.getConfig().connectors()) {
-            SimulatedCluster.REGIONS.forEach(region -> processes.put(
+            cluster.listCells().forEach(region -> processes.put(
                     connector.name(),
                     region,
                     connector.listProcesses(region).stream()
@@ -35,13 +35,13 @@ final class SimulatedConnectors {
         }
     }
 
-    static List<ConnectorConfig> createConfigs() {
+    static List<ConnectorConfig> createConfigs(List<String> cells) {
         return Stream.of(ConnectorConfig.MQTT_KIND, ConnectorConfig.OCPP_KIND)
                 .map(kind -> new ConnectorConfig(
                         kind,
                         kind,
                         Mappers.JSON.createObjectNode(),
-                        SimulatedCluster.REGIONS.stream()
+                        cells.stream()
                                 .flatMap(region -> IntStream.rangeClosed(1, PROCESSES_PER_REGION)
                                         .mapToObj(number -> new ConnectorProcessConfig(
                                                 kind + "-" + region + "-" + number, region, kind, kind, number)))

@@ -1,5 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.DeviceAgent;
 import io.gridshed.agent.platform.DurableState;
@@ -156,7 +158,7 @@ final class SimulatedHome extends HomeHardware {
     }
 
     void recordKeyRevocation() {
-        for (String region : SimulatedCluster.REGIONS) {
+        for (String region : cluster.listCells()) {
             long index = cluster.getCellState(region).getAppliedIndex();
             cluster.getCellPrograms(region).forEach(program -> revocationIndexes.put(program, index));
         }
@@ -179,6 +181,19 @@ final class SimulatedHome extends HomeHardware {
         if (hadPower) {
             bootDevice();
         }
+    }
+
+    /** Gives a device that no cell has had yet the credentials of its first cell. */
+    void enrollInCell(String cell) {
+        credentials = createCredentials(cluster, deviceId, cell);
+        if (hasPower()) {
+            cutPower();
+            bootDevice();
+        }
+    }
+
+    static DeviceCredentials createCredentials(SimulatedCluster cluster, String deviceId, String cell) {
+        return new DeviceCredentials(deviceId, SimulatedConfiguration.deriveDeviceKey(deviceId, cell), requireNonNull(cluster.getNodeLists().get(cell)));
     }
 
     /** Opts out, or in again. */

@@ -1,5 +1,10 @@
 package io.gridshed.simulator.deterministic;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.gridshed.simulator.deterministic.runtime.RunObserver;
+import com.google.common.base.Strings;
+
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -84,8 +89,8 @@ final class SimulatedOperator {
         private final List<OperatorRecord> records = new ArrayList<>();
         private final CompletableFuture<OperationResponse> finalResponse = new CompletableFuture<>();
 
-        /** For a request to a region: a sequence of its local actions that includes the request. */
-        private long localActionSequence = Long.MAX_VALUE;
+        /** For a request to a region: by cell, a sequence of its local actions that includes the request. */
+private final Map<String, Long> localActionSequences = new HashMap<>();
 
         /** Whether the site was lost, with its idempotency keys. The request must not be repeated then. */
         private boolean isAbandoned;
@@ -180,7 +185,7 @@ final class SimulatedOperator {
         String description = idempotencyKey + " to " + site + ": " + call;
         openTasks.add(description);
         var response = new CompletableFuture<ApiResponse>();
-        NodeProgram program = context.random().chooseItem(cluster.getSite(site)).getProgram();
+        NodeProgram program = context.random().chooseItem(cluster.getOperatorNodes(site)).getProgram();
         SimulatedProcess server = program.getProcess();
         context.observer().writeTrace(() -> "The operator sends " + description);
         boolean isResponseLost = context.hasFaults() && context.random().drawBoolean(RESPONSE_LOSS_PROBABILITY);
@@ -223,15 +228,14 @@ final class SimulatedOperator {
     }
 
     /**
-     * Stops repeating the requests to a lost site, none of whose responses is still in transit. A cell loses the local
+     * Stops repeating the requests to a lost site, or to its region, none of whose own responses is still in transit. A cell loses the local
      * actions that the center has not merged, and the center the requests that are still pending.
      *
      * @param lossMicros what was acknowledged before this time must survive in any case
      */
     void abandonRequests(String site, long lossMicros, boolean isCenterLost) {
-        lossCounts.add(site);
-        for (Change change : changes) {
-            if (change.isAbandoned || !change.operation.getSite().equals(site)) {
+        String region = cluster.getCellMap().getRegion(site); lossCounts.add(region); for (Change change : changes) {
+            if (change.isAbandoned || !change.operation.getSite().equals(region)) {
                 continue;
             }
             change.isAbandoned = true;
@@ -239,8 +243,7 @@ final class SimulatedOperator {
                     || (change.operation.isAtCenter()
                             ? (lossMicros == Operation.NEVER && isCancelInEffect(change))
                             : (!isCenterLost
-                                    && change.localActionSequence
-                                            <= cluster.readCenterState(state -> state.getCells()
+                                    && change.localActionSequences.getOrDefault(site, Long.MAX_VALUE) <= cluster.readCenterState(state -> state.getCells()
                                                     .getCell(site)
                                                     .getLocalActionSequence())));
             if (!isKept) {
@@ -264,7 +267,7 @@ final class SimulatedOperator {
     private static boolean isCancelInEffect(Change change) {
         return change.description.action().equals(OperatorRecord.CANCEL_EVENT)
                 && change.records.stream()
-                        .anyMatch(record -> !record.effectiveRegions().isEmpty());
+                        .anyMatch(record -> !record.effectiveRegions().isEmpty() || !record.effectiveCells().isEmpty());
     }
 
     private void scheduleStep(String description, long maxDelayMicros, Runnable step) {
@@ -299,7 +302,8 @@ final class SimulatedOperator {
         }
         long sentMicros = context.getNowMicros();
         sendOnce(change.operation.getSite(), change.call, change.idempotencyKey, response -> {
-            Problem problem = response.problem();
+            // Another cell of the region may still pass on what a lost one has answered.
+            Problem problem = change.isAbandoned && !change.operation.isAtCenter() ? ApiResponse.TIMEOUT.problem() : response.problem();
             finishAttempt(
                     change,
                     sentMicros,
@@ -331,12 +335,10 @@ final class SimulatedOperator {
                 isPartialCancel ? Outcome.PENDING : response.outcome(),
                 response));
         context.history().appendRecord(HistoryFile.OPERATOR, change.records.getLast());
-        change.operation.recordResponse(context.getNowMicros(), response.outcome(), response.effectiveRegions());
+        change.operation.recordResponse(context.getNowMicros(), response.outcome(), response.listEffectiveCells(cluster.getCellMap()));
+        countCellCases(change, response);
         if (response.outcome() == Outcome.ACKNOWLEDGED && !change.operation.isAtCenter()) {
-            change.localActionSequence = Math.min(
-                    change.localActionSequence,
-                    cluster.getCellState(change.operation.getSite()).getLastAuditSequence());
-        }
+            cluster.getCellMap().listCells(change.operation.getSite()).forEach(cell -> change.localActionSequences.merge(cell, cluster.getCellState(cell).getLastAuditSequence(), Math::min));}
         context.observer()
                 .countCase(
                         switch (response.outcome()) {
@@ -352,6 +354,13 @@ final class SimulatedOperator {
         } else {
             retryLater(change.requestId, () -> sendAttempt(change));
         }
+    }
+
+    private void countCellCases(Change change, OperationResponse response) {
+        RunObserver observer = context.observer();
+        observer.countCaseIf(!change.operation.isAtCenter() && response.effectiveCells().size() > 1, Coverage.LOCAL_CHANGE_IN_SEVERAL_CELLS);
+        observer.countCaseIf(Strings.nullToEmpty(response.detail()).contains("is in effect in cells="), Coverage.LOCAL_CHANGE_IN_SOME_CELLS);
+        observer.countCaseIf(!response.effectiveCells().isEmpty() && !response.refusedCells().isEmpty(), Coverage.EVENT_IN_SOME_CELLS);
     }
 
     private OperatorRecord createRecord(

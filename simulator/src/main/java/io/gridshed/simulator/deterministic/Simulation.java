@@ -72,7 +72,7 @@ public final class Simulation {
                 new ReferenceModel(observer::checkModelCase));
         homeNetwork = new HomeNetwork(context);
         cluster = new SimulatedCluster(context, root, homeNetwork);
-        operator = new SimulatedOperator(context, cluster);
+        context.model().registry.setCellMap(cluster.getCellMap()); operator = new SimulatedOperator(context, cluster);
         connectors = new SimulatedConnectors(context, cluster);
     }
 
@@ -144,7 +144,7 @@ public final class Simulation {
             }
         }
 
-        SimulatedCluster.REGIONS.forEach(recorder::recordRounds);
+        cluster.listCells().forEach(recorder::recordRounds);
 
         periods.checkCurtailments();
         new ArmChecker(context, cluster).checkEvents();
@@ -183,16 +183,17 @@ public final class Simulation {
         for (int index = 0; index < context.parameters().deviceCount() / SimulatedCluster.REGIONS.size(); index++) {
             String deviceId = region + "-device-" + index;
 
-            var credentials = new DeviceCredentials(
-                    deviceId,
-                    SimulatedConfiguration.deriveDeviceKey(deviceId, region),
-                    requireNonNull(cluster.getNodeLists().get(region)));
-            homes.add(new SimulatedHome(
+            DeviceCredentials credentials = SimulatedHome.createCredentials(cluster, deviceId, region);
+homes.add(new SimulatedHome(
                     context, cluster, homeNetwork, runtime, credentials, SimulatedHome.drawClock(random)));
             if (context.parameters().hasConnectors() && index % 2 == 0) {
                 homes.getLast().enableRelay(connectors);
             }
-            homes.getLast().bootDevice();
+            SimulatedHome home = homes.getLast();
+            home.bootDevice();
+            cluster.awaitPlacement(deviceId, region, cell -> {
+                if (!cell.equals(region)) { home.enrollInCell(cell); }
+            });
         }
         return homes;
     }

@@ -1,5 +1,8 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.client.config.CellConfig;
+import com.google.common.collect.Lists;
+
 import io.gridshed.dispatch.DispatchSettings;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
@@ -20,6 +23,7 @@ import java.util.List;
  * @param hasConnectors whether every other home uses an MQTT connector, and there are chargers too
  * @param hasApprovals whether large events need a second person
  * @param hasRests whether the devices are enrolled in a program that requires a rest between events
+ * @param hasSplitRegion whether the region north has a second cell. Its first keeps the name north, so that code which confuses the two fails.
  */
 record SimulationParameters(
         int deviceCount,
@@ -44,7 +48,7 @@ record SimulationParameters(
         boolean answersPendingEarly,
         boolean hasConnectors,
         boolean hasApprovals,
-        boolean hasRests) {
+        boolean hasRests, boolean hasSplitRegion) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(long seed, SeededRandom random) {
@@ -74,13 +78,17 @@ record SimulationParameters(
                 random.drawBoolean(0.3),
                 seed % 8 == 3,
                 seed % 16 == 5,
-                seed % 7 == 5);
+                seed % 7 == 5, seed % 3 == 1);
     }
 
     /** About half of the drawn targets exceed it. */
     long getApprovalThresholdWatts() {
         return hasApprovals ? (long) (0.45 * deviceCount * HomeHardware.RATED_WATTS) : Long.MAX_VALUE;
     }
+
+    List<CellConfig> listCells() { return SimulatedConfiguration.CELLS.subList(0, hasSplitRegion ? 3 : 2); }
+
+    List<String> listCellNames() { return Lists.transform(listCells(), CellConfig::name); }
 
     /** A cell of six voters has three zones, and the center then has a node in each. */
     List<String> listZones() {

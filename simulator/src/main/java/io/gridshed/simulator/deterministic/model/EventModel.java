@@ -1,5 +1,8 @@
 package io.gridshed.simulator.deterministic.model;
 
+import java.util.Collection;
+import com.google.common.collect.Maps;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -72,20 +75,17 @@ public final class EventModel {
                 (first, second) -> new CancelRamp(first.watts, Math.min(first.endMillis, second.endMillis)));
     }
 
-    /** Returns the total target of {@code spec}. If the other of the two regions has cancelled its share, that counts only during its ramp. */
+    /**
+     * Returns the total target of {@code spec}. A share that another cell has cancelled counts only during its ramp. The shares of any
+     * further cells are then unknown, so the result is a lower bound.
+     */
     public long computeCommandedWatts(String region, EventSpec spec, long timeMillis) {
-        return localCancels.entrySet().stream()
-                .filter(cancel -> cancel.getKey().eventId.equals(spec.getEventId())
-                        && !cancel.getKey().region.equals(region))
-                .map(Map.Entry::getValue)
-                .mapToLong(ramp -> Math.max(
-                        spec.getTargetWatts(),
-                        computeShareWatts(spec, timeMillis) + (timeMillis < ramp.endMillis ? ramp.watts : 0)))
-                .findAny()
-                .orElse(spec.getTotalTargetWatts());
+        Collection<CancelRamp> ramps = Maps.filterKeys(localCancels, event -> event.eventId.equals(spec.getEventId()) && !event.region.equals(region)).values();
+        long rampWatts = ramps.stream().mapToLong(ramp -> timeMillis < ramp.endMillis ? ramp.watts : 0).sum();
+        return ramps.isEmpty() ? spec.getTotalTargetWatts() : Math.max(spec.getTargetWatts(), computeShareWatts(spec, timeMillis) + rampWatts);
     }
 
-    /** Returns the region's part of the step that is in force at {@code timeMillis}. */
+/** Returns the region's part of the step that is in force at {@code timeMillis}. */
     private static long computeShareWatts(EventSpec spec, long timeMillis) {
         if (spec.getIsCancelled()
                 || spec.getIsOutOfScope()

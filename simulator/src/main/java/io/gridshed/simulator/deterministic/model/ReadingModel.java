@@ -109,7 +109,7 @@ public final class ReadingModel {
 
     /** Returns whether a lost cell may have held the commands or corrections of the interval. */
     public boolean mayPrecedeRebuild(Key key) {
-        return registry.findRegions(key.deviceId()).stream()
+        return registry.findCells(key.deviceId()).stream()
                 .anyMatch(region -> key.startMillis() * 1000 < rebuildMicrosByRegion.getOrDefault(region, 0L));
     }
 
@@ -120,7 +120,7 @@ public final class ReadingModel {
             return true;
         }
         long storedMicros = upload.acknowledgedMicros() - MAX_REPLY_DELAY_MICROS;
-        return registry.findRegions(key.deviceId()).stream()
+        return registry.findCells(key.deviceId()).stream()
                 .anyMatch(region -> storedMicros < rebuildMicrosByRegion.getOrDefault(region, 0L)
                         && upload.acknowledgedMicros() >= lossMicrosByRegion.getOrDefault(region, 0L));
     }

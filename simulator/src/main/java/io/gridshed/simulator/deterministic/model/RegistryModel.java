@@ -1,5 +1,8 @@
 package io.gridshed.simulator.deterministic.model;
 
+import io.gridshed.client.config.CellMap;
+import java.util.function.Function;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,20 @@ public final class RegistryModel {
     public static final String HOME_ID = "home_id";
 
     private final Map<List<String>, Register<String>> registers = new HashMap<>();
+
+    private final Map<String, String> firstCellsByDeviceId = new HashMap<>();
+    private Function<String, List<String>> listCells = List::of;
+
+    public void setCellMap(CellMap cellMap) { listCells = region -> region.isEmpty() ? List.of() : cellMap.listCells(region); }
+
+    public void addPlacement(String deviceId, String cell) { firstCellsByDeviceId.put(deviceId, cell); }
+
+    /** Returns every cell that may have owned the device. Only a move or a removal lets it leave its first. */
+    Set<String> findCells(String deviceId) {
+        Set<String> regions = findRegions(deviceId);
+        String firstCell = firstCellsByDeviceId.get(deviceId);
+        return regions.size() == 1 && firstCell != null ? Set.of(firstCell) : regions.stream().flatMap(region -> listCells.apply(region).stream()).collect(Collectors.toSet());
+    }
 
     public void addWrite(Operation operation, String deviceId, String column, String value) {
         getRegister(deviceId, column).addWrite(operation, value);
