@@ -23,7 +23,7 @@ from typing import Any
 # mypy: no-warn-unused-ignores
 import yaml  # type: ignore[import]
 
-from history import Json
+from history import Json, list_cells
 from server_cluster import ServerCluster, create_server_options, require_condition, wait_until
 
 BASE_PORT = 14500  # The network namespaces are private, so no port can be in use.
@@ -54,6 +54,7 @@ class Cluster(ServerCluster):
         zone_count: int,
         settings: Json,
         output_directory: str,
+        cell_counts: dict[str, int] | None = None,
     ) -> None:
         self.output_directory = Path(output_directory)
         super().__init__(launcher, regions, os.environ.get("SERVER_OPTIONS", create_server_options(320)), self.output_directory)
@@ -67,9 +68,11 @@ class Cluster(ServerCluster):
         self.has_memory_disks = False
         self.saved_directories: dict[str, Path] = {}
         self.outages: dict[str, list[tuple[float, float]]] = defaultdict(list)  # By the name of a mock service or site.
-        self.site_locks = {site: threading.Lock() for site in ["center", *regions]}  # A fault holds its site's lock.
+        self.cells = [cell for region in regions for cell in list_cells(region, cell_counts or {})]
+        self.site_locks = {site: threading.Lock() for site in ["center", *self.cells]}  # A fault holds its site's lock.
         arguments = [f"--zones=zone-{index}" for index in range(zone_count)]
-        for site_index, site in enumerate(["center", *regions]):
+        arguments += [f"--cell-count={region}={count}" for region, count in (cell_counts or {}).items()]
+        for site_index, site in enumerate(["center", *self.cells]):
             count = center_count if site == "center" else voter_count
             hosts = [f"10.77.{site_index * 16 + index + 1}.2" for index in range(count + (site != "center") * non_voter_count)]
             arguments += ["--hosts", f"{site}={','.join(hosts[:count])}"]
@@ -123,8 +126,8 @@ class Cluster(ServerCluster):
         (self.data_directory / "cluster.yaml").write_text(yaml.safe_dump(config))
 
     def add_connector(self, name: str, kind: str, process_count: int, settings: Json, region: str = "") -> list[str]:
-        """Adds processes to region, by default the first, before the cluster starts, and returns their identifiers."""
-        settings_file, region = self.work_directory / f"{name}.yaml", region or self.regions[0]
+        """Adds processes to the cell named region, by default the first, before the cluster starts, and returns their identifiers."""
+        settings_file, region = self.work_directory / f"{name}.yaml", region or self.cells[0]
         settings_file.write_text(yaml.safe_dump(settings))
         process_ids = []
         for index in range(process_count):

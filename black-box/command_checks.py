@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import History, Json, Request, get_number, get_send_time, get_site, is_curtailment, parse_time
+from history import History, Json, Request, get_number, get_region, get_send_time, get_site, is_curtailment, parse_time
 
 
 def check_sequence_numbers(history: History) -> None:
@@ -40,6 +40,11 @@ def check_sequence_numbers(history: History) -> None:
                 seen.append((entry["time"], number))
 
 
+def find_creation_time(history: History, create: Request, region: str) -> float:
+    """Returns when a cell of region was first known to have the event."""
+    return min(create.effective_times.get(cell, math.inf) for cell in history.list_cells(region))
+
+
 def list_cancels(history: History, event_id: str) -> Iterator[tuple[Request, dict[str, float]]]:
     create = history.creates[event_id]
     for request in history.requests["cancel"] + history.requests["cancel_all"]:
@@ -50,7 +55,7 @@ def list_cancels(history: History, event_id: str) -> Iterator[tuple[Request, dic
                 yield request, {
                     region: request.effective_times.get(region, request.acknowledgement_time) for region in create.effective_times
                 }
-            elif create.effective_times.get(request.site, math.inf) < request.start_time:
+            elif find_creation_time(history, create, request.site) < request.start_time:
                 yield request, request.effective_times
 
 
@@ -73,7 +78,7 @@ def check_events(history: History) -> None:
             region, command, send_time = get_site(entry), entry["command"], get_send_time(entry)
             history.check_case(
                 "P10 no command in a refused region",
-                region not in refused_regions and region in scope.get("regions", [region]),
+                region not in refused_regions and get_region(region) in scope.get("regions", [get_region(region)]),
                 create,
                 entry,
             )
@@ -131,12 +136,12 @@ def check_events(history: History) -> None:
             if entry["event_id"] == event_id and entry["value"]["http_status"] == 200
         ]
         for read in reads:
-            summary, site = read["response"]["event"], get_site(read)
+            summary, site = read["response"]["event"], get_region(get_site(read))
             for request, effective_times in cancels:
                 if (
                     request.site in (site, "center")
                     and request.acknowledgement_time < read["sent_time"]
-                    and (site == "center" or site in effective_times)
+                    and (site == "center" or set(history.list_cells(site)) <= set(effective_times))
                 ):
                     history.check_case(
                         "P3 a read shows a cancel",
@@ -197,7 +202,7 @@ def check_events(history: History) -> None:
                     known_time = (
                         create.commit_time
                         if get_site(entry) == "center"
-                        else create.effective_times.get(get_site(entry), math.inf)
+                        else find_creation_time(history, create, get_region(get_site(entry)))
                     )
                     # A replay gets the outcome of its key's first attempt.
                     sent_time = history.first_send_times.get(entry["key"], entry["sent_time"])

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from typing import Any
 
-from history import History, Json, get_site, is_curtailment, parse_time
+from history import History, Json, get_region, get_site, is_curtailment, parse_time
 
 MINIMUM_TIME_S = 10  # minimum_on_time and minimum_off_time of run_load.py
 
@@ -24,7 +24,7 @@ def check_live_status(history: History) -> None:
             live
             and not live["missing_history_regions"]
             and (period := find_period(device_id, read))
-            and get_site(read) in ("center", period[3])
+            and get_region(get_site(read)) in ("center", get_region(period[3]))
         ):
             curtailment = live.get("curtailment")
             is_extended = any(

@@ -27,11 +27,12 @@ def find_effective_time(requests: list[Request], event_id: str, region: str) -> 
 def check_equipment_commands(history: History) -> None:
     creates = [request for request in history.requests["create_equipment_event"] if not request.is_refused]
     cancels, amends = history.requests["cancel_equipment_event"], history.requests["amend_equipment_event"]
-    region = history.entries["note"][0]["options"]["regions"][0]  # It has all equipment.
+    first_region = history.entries["note"][0]["options"]["regions"][0]  # It has all equipment.
     highest_numbers: dict[str, list[int]] = {}
     release_times: dict[str, float] = {}
     for entry in history.entries["equipment_command"]:
         kind, schedule, device_id, time = get_kind(entry), entry["schedule"], entry["equipment_id"], entry["time"]
+        region = history.first_cells.get(device_id, first_region)
         if kind == "cloud" and not entry["target"]["is_group"]:
             number = list(map(int, entry["target"]["reference"].split(".")))
             history.check_case("P1 cloud: no older state is sent", number >= highest_numbers.get(device_id, []), entry)

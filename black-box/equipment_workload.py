@@ -16,9 +16,9 @@ from server_cluster import format_time, require_condition, wait_until
 from device import EVENT_LOOP
 from extension import Extension
 from final_state import read_evidence
-from history import Json
+from history import Json, get_region
 from vendor_cloud import VendorCloud
-from workload import Workload, export_credentials
+from workload import Workload, export_credentials, record_placement
 
 CHARGER_COUNT = 24
 THERMOSTAT_COUNT = 32  # Half are in groups of four.
@@ -34,12 +34,18 @@ class EquipmentExtension(Extension):
             cluster, {f"thermostat-{index}": f"g{index // 8}" if index % 2 else None for index in range(THERMOSTAT_COUNT)}
         )
         self.event_ids: list[str] = []
+        connectors: list[tuple[str, str, int, Json]] = [
+            ("chargers", "ocpp", 2, {"qualified_models": [MODEL]}),
+            ("cloud", "vendor_cloud", 1, {"url": self.cloud.url, "requests_per_s": 10, "batch_size": 10}),
+            ("relay", "mqtt", 2, {}),
+        ]
+        self.process_ids_by_cell = {
+            cell: {connector[0]: cluster.add_connector(*connector, cell) for connector in connectors}
+            for cell in cluster.cells
+            if get_region(cell) == self.region
+        }
         self.process_ids = {
-            "chargers": cluster.add_connector("chargers", "ocpp", 2, {"qualified_models": [MODEL]}),
-            "cloud": cluster.add_connector(
-                "cloud", "vendor_cloud", 1, {"url": self.cloud.url, "requests_per_s": 10, "batch_size": 10}
-            ),
-            "relay": cluster.add_connector("relay", "mqtt", 2, {}),
+            name: [process_id for ids in self.process_ids_by_cell.values() for process_id in ids[name]] for name, *_ in connectors
         }
 
     def prepare_load(self, workload: Workload) -> None:
@@ -49,8 +55,9 @@ class EquipmentExtension(Extension):
         header = "region,program,device_id,device_type,rated_kw,connector,vendor_group,refresh_s\n"
         body = header + "".join(f"{self.region},equipment,{row}\n" for row in rows)
         self.cluster.send_required("POST", "/v1/devices", body, operation="import_equipment")
+        cells = record_placement(self.cluster, [*self.charger_ids, *self.cloud.group_ids])
         self.chargers = [
-            Charger(self.cluster, row["device_id"], row["key"], self.process_ids["chargers"])
+            Charger(self.cluster, row["device_id"], row["key"], self.process_ids_by_cell[cells[row["device_id"]]]["chargers"])
             for row in export_credentials(self.cluster, self.charger_ids)
         ]
         require_condition(
@@ -115,7 +122,7 @@ class EquipmentExtension(Extension):
 
     def run_process_faults(self, workload: Workload, name: str) -> None:
         cluster, generator = self.cluster, random.Random(f"{self.options.seed}-{name}")
-        node_ids = [node_id for site in cluster.regions for node_id in cluster.node_ids[site]]
+        node_ids = [node_id for site in cluster.cells for node_id in cluster.node_ids[site]]
         while time.time() + 50 < workload.deadline:
             time.sleep(generator.uniform(10, 45))
             process_id, action = generator.choice(self.process_ids[name]), generator.choice(

@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Iterable
 
+from history import get_region
 from server_cluster import wait_until
 from workload import Workload
 
@@ -80,9 +81,23 @@ def inject_fault(workload: Workload, site: str, generator: random.Random, weight
     elif action == "cut_pair":
         rules = [cluster.create_rule(target_ids, peer_ids[:1]), cluster.create_rule(peer_ids[:1], target_ids)]
     elif action == "cut_site":
+        region_ids = cluster.list_operator_nodes(get_region(site))
+        inside_ids = node_ids
+        if region_ids != node_ids:
+            # The cell alone, its whole region, the cell from the center, or the cell from its region.
+            other_ids = [other_id for other_id in outside_ids if other_id not in region_ids]
+            sibling_ids = [other_id for other_id in outside_ids if other_id in region_ids]
+            inside_ids, outside_ids = generator.choice(
+                [
+                    (node_ids, outside_ids),
+                    (region_ids, other_ids),
+                    (node_ids, cluster.node_ids["center"]),
+                    (node_ids, sibling_ids),
+                ]
+            )
         rules = [
-            cluster.create_rule(node_ids, outside_ids, condition),
-            cluster.create_rule(outside_ids, node_ids, condition),
+            cluster.create_rule(inside_ids, outside_ids, condition),
+            cluster.create_rule(outside_ids, inside_ids, condition),
         ][: generator.choice([1, 2, 2])]
     elif action == "cut_port":
         condition = f"tcp dport {cluster.ports[node_id] + generator.choice([1, 2, 3])}"

@@ -45,7 +45,7 @@ def check_cancelled_regions(history: History, event_id: str, started: list[Json]
     stable_rows = list(history.initial_rows.values())[history.entries["note"][0]["options"]["hot_device_count"] :]
     for request in history.requests["cancel"]:
         for region, time in request.effective_times.items() if (request.subject_id, request.site) == (event_id, "center") else ():
-            home_ids = {row["home_id"] for row in stable_rows if row["region"] == region}
+            home_ids = {row["home_id"] for row in stable_rows if row["cell"] == region}
             late = [item for item in started if parse_time(item["start"]) > time and home_ids.intersection(item["home_ids"])]
             history.check_case("Feed: an event does not start in a region that has its cancel", not late, request, late)
 

@@ -7,13 +7,23 @@ from functools import partial
 
 from cluster import Cluster
 from faults import restart_crashed_nodes
-from history import Json
+from history import Json, get_region
 from server_cluster import require_condition, wait_until
 from workload import Workload, format_readings
 
 
+def select_own_cell(node_id: str | None) -> str:
+    """Returns the query that limits a read at a node to its own cell, where its region has several."""
+    site = (node_id or "center").rsplit("-", 1)[0]
+    return "" if site == get_region(site) else f"?cell={site}"
+
+
+def get_cell(manifest: Json) -> str:
+    return str(manifest.get("cell", manifest["region"]))
+
+
 def list_workload_devices(workload: Workload, node_id: str | None = None) -> list[Json] | None:
-    items = workload.cluster.list_items("/v1/devices", node_id=node_id)
+    items = workload.cluster.list_items("/v1/devices" + select_own_cell(node_id), node_id=node_id)
     return None if items is None else [item for item in items if item["device_id"] in workload.devices]
 
 
@@ -70,7 +80,8 @@ def record_final_state(workload: Workload) -> None:
         devices = list_workload_devices(workload, node_id)
         record_final(name="list_devices", node_id=node_id, value=devices)
         for name in ("exemptions", "events", "audit" if node_id.startswith("center") else "local-actions"):
-            record_final(name="list_" + name, node_id=node_id, value=cluster.list_items("/v1/" + name, node_id=node_id))
+            path = "/v1/" + name + (select_own_cell(node_id) if name == "local-actions" else "")
+            record_final(name="list_" + name, node_id=node_id, value=cluster.list_items(path, node_id=node_id))
     cluster.record_entry("final", name="center_exemptions", value=cluster.list_items("/v1/exemptions"))
     for device_id, details in zip(
         workload.device_ids,
@@ -82,7 +93,7 @@ def record_final_state(workload: Workload) -> None:
     list(
         workload.executor.map(
             partial(record_replicas, workload),
-            [(region, device_id) for region in cluster.regions for device_id in workload.device_ids],
+            [(cell, device_id) for cell in cluster.cells for device_id in workload.device_ids],
         )
     )
     for event_id in workload.event_ids if workload.options.quiet_s >= 130 else []:
@@ -100,10 +111,12 @@ def record_final_state(workload: Workload) -> None:
 
 
 def record_replicas(workload: Workload, subject: tuple[str, str]) -> None:
-    (region, device_id), sent_time = subject, time.time()
+    (cell, device_id), sent_time = subject, time.time()
     responses = {
-        node_id: workload.cluster.send_request("GET", f"/v1/devices/{device_id}", node_id=node_id, is_recorded=False)
-        for node_id in workload.cluster.node_ids[region]
+        node_id: workload.cluster.send_request(
+            "GET", f"/v1/devices/{device_id}{select_own_cell(node_id)}", node_id=node_id, is_recorded=False
+        )
+        for node_id in workload.cluster.node_ids[cell]
     }
     for response in responses.values():
         for name in ("last_heard", "power_kw", "is_confirmed", "curtailment"):
@@ -122,10 +135,10 @@ def record_final_result(workload: Workload, event_id: str) -> None:
         cluster.send_request("GET", path, node_id=node_id, operation="read_versions", is_final=True)
     for item in result.get("regions", []):
         manifest = item["manifest"]
-        for node_id in cluster.node_ids[manifest["region"]]:
+        for node_id in cluster.node_ids[get_cell(manifest)]:
             cluster.send_request(
                 "GET",
-                f"{path}/regions/{manifest['region']}/versions",
+                f"{path}/regions/{get_cell(manifest)}/versions",
                 node_id=node_id,
                 operation="read_regional_versions",
                 is_final=True,
@@ -136,7 +149,7 @@ def record_final_result(workload: Workload, event_id: str) -> None:
 
 
 def read_evidence(cluster: Cluster, manifest: Json) -> list[Json]:
-    path = f"/v1/events/{manifest['event_id']}/results/regions/{manifest['region']}/versions/{manifest['version']}"
+    path = f"/v1/events/{manifest['event_id']}/results/regions/{get_cell(manifest)}/versions/{manifest['version']}"
     return [
         cluster.send_request("GET", f"{path}/pages/{page}/evidence", is_recorded=False) for page in range(manifest["page_count"])
     ]

@@ -30,6 +30,40 @@ def get_site(entry: Json) -> str:
     return str(entry["node_id"]).rsplit("-", 1)[0]
 
 
+def get_region(site: str) -> str:
+    """Returns the region of a cell, such as north for north-b. Any other site stands for itself."""
+    return site.split("-")[0]
+
+
+def list_cells(region: str, cell_counts: dict[str, int]) -> list[str]:
+    count = cell_counts.get(region, 1)
+    return [region] if count == 1 else [f"{region}-{chr(ord('a') + index)}" for index in range(count)]
+
+
+def name_cells(value: Any, cell_counts: dict[str, int], is_creation: bool) -> None:
+    """Replaces each region in a response or a result by its cells, in each of which the promises hold. A device keeps its region."""
+    for item in value.values() if isinstance(value, dict) else value if isinstance(value, list) else ():
+        name_cells(item, cell_counts, is_creation)
+    if not isinstance(value, dict):
+        return
+    if "cell" in value and "region" in value and "device_id" not in value:
+        value["region"] = value["cell"]
+    if isinstance(parts := value.get("regions"), dict):
+        value["regions"] = {name.split("/")[-1]: part for name, part in parts.items()}
+    elif "event" in value and parts:
+        value["regions"] = [cell for part in parts for cell in part.get("cells", [part])]
+    for name in ("effective", "refused"):
+        if f"{name}_regions" in value:
+            # An effective region claims a change for every cell. A creation concerns only the cells that it names.
+            regions = [
+                region
+                for region in value[f"{name}_regions"]
+                if region not in cell_counts or (name == "effective" and not is_creation)
+            ]
+            cells = [cell for region in regions for cell in list_cells(region, cell_counts)]
+            value[f"{name}_regions"] = sorted({*cells, *value.get(f"{name}_cells", [])})
+
+
 def get_number(command: Json) -> tuple[int, int]:
     return command["epoch"], command["index"]
 
@@ -48,7 +82,7 @@ class Request:
 
     def __init__(self, attempts: list[Json]) -> None:
         first = min(attempts, key=lambda attempt: float(attempt["sent_time"]))
-        self.attempts, self.start_time, self.site = attempts, first["sent_time"], get_site(first)
+        self.attempts, self.start_time, self.site = attempts, first["sent_time"], get_region(get_site(first))
         self.operation, self.path, self.body, self.key = first.get("operation"), first["path"], first["body"], first["key"]
         self.accepted = [attempt for attempt in attempts if attempt["response"].get("outcome") in ("acknowledged", "pending")]
         self.refused = [attempt for attempt in attempts if attempt["response"]["http_status"] in (400, 404, 409)]
@@ -85,7 +119,15 @@ class History:
         self.finals: dict[str, list[Json]] = defaultdict(list)
         attempts = defaultdict(list)
         self.site_losses = [entry for entry in entries if entry["kind"] == "site_loss"]
+        self.cell_counts: dict[str, int] = next(
+            (entry["options"].get("cell_counts", {}) for entry in entries if "options" in entry), {}
+        )
+        self.first_cells: dict[str, str] = {
+            key: cell for entry in entries if entry["kind"] == "placement" for key, cell in entry["cells"].items()
+        }
         for entry in entries:
+            if self.cell_counts and entry["kind"] in ("operator", "final"):
+                name_cells(entry, self.cell_counts, entry.get("operation") in ("create", "create_equipment_event"))
             if entry["kind"] == "operator" and self.may_have_lost_outcome(entry):
                 entry["response"] = {"http_status": 0, "lost_response": entry["response"]}
             self.entries[entry["kind"]].append(entry)
@@ -108,6 +150,8 @@ class History:
         self.creates = {request.body["event_id"]: request for request in self.requests["create"]}
         self.phase_times = {entry["phase"]: entry["time"] for entry in self.entries["note"] if "phase" in entry}
         self.initial_rows = {row["device_id"]: row for row in self.requests["import"][0].rows}
+        for device_id, row in self.initial_rows.items():
+            row["cell"] = self.first_cells.get(device_id, row["region"])
         self.final_devices = {entry["device_id"]: entry["value"] for entry in self.finals["device"]}
         self.imports = defaultdict(list)
         for request in self.requests["import"]:
@@ -115,8 +159,11 @@ class History:
                 self.imports[row["device_id"]].append((request, row))
 
     def may_be_lost(self, site: str, time: float) -> bool:
-        """Returns whether time is within the archive's lag before a loss of site."""
-        return any(site in loss["sites"] and loss["recovery_point"] <= time <= loss["time"] + 1 for loss in self.site_losses)
+        """Returns whether time is within the archive's lag before a loss of site, or of a cell of that region."""
+        return any(
+            any(site in (lost, get_region(lost)) for lost in loss["sites"]) and loss["recovery_point"] <= time <= loss["time"] + 1
+            for loss in self.site_losses
+        )
 
     def is_lasting_curtailment(self, entry: Json) -> bool:
         """Returns whether the command is a curtailment whose round no loss of its region can have erased."""
@@ -130,7 +177,7 @@ class History:
 
     def may_have_lost_outcome(self, attempt: Json) -> bool:
         """Applies the table of docs/reference/guarantees.md#after-a-lost-site."""
-        site, response = get_site(attempt), attempt["response"]
+        site, response = get_region(get_site(attempt)), attempt["response"]
         if attempt["method"] == "GET" or not self.may_be_lost(site, attempt["time"]):
             return False
         if response["http_status"] == 200 and attempt.get("operation") in ARCHIVED_OPERATIONS:
@@ -194,6 +241,20 @@ class History:
             and not any(
                 request.commit_time < other.start_time and other.acknowledgement_time < start_time for other, _ in changes
             )
+        }
+
+    def list_cells(self, region: str) -> list[str]:
+        return list_cells(region, self.cell_counts)
+
+    def list_possible_cells(self, device_id: str, start_time: float, end_time: float) -> set[str]:
+        """Like list_possible_regions. Only a move or a removal lets a device leave its first cell."""
+        if len(self.list_possible_regions(device_id, 0, math.inf)) == 1:
+            return {self.initial_rows[device_id]["cell"]}
+        return {
+            cell
+            for region in self.list_possible_regions(device_id, start_time, end_time)
+            if region
+            for cell in self.list_cells(region)
         }
 
     def list_curtailed_periods(self, device_id: str) -> list[list[Any]]:

@@ -245,7 +245,7 @@ def check_settlements(history: History) -> None:
             intervals: dict[int, tuple[int, int]] = defaultdict(lambda: (0, 0))
             periods = [period for load in performance["regions"].values() for period in list_dispatched_periods(load)]
             for region, load in performance["regions"].items():
-                rows = [row for row in history.initial_rows.values() if row["home_id"] in home_ids and row["region"] == region]
+                rows = [row for row in history.initial_rows.values() if row["home_id"] in home_ids and row["cell"] == region]
                 subject_ids = sorted(
                     {row["device_id"] if terms["source"] == "devices" else "m-" + row["home_id"] for row in rows}
                 )

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import History, Json, Request, get_send_time, get_site, is_curtailment, parse_time
+from history import History, Json, Request, get_region, get_send_time, get_site, is_curtailment, parse_time
 
 
 def list_covered_devices(history: History, request: Request) -> Iterator[tuple[str, float, list[str] | None]]:
@@ -62,7 +62,7 @@ def check_restrictions(history: History) -> None:
                 return bool(
                     body.get("event_id", event_id) == event_id
                     and entry["time"] < end_time
-                    and get_site(entry) in (regions or [get_site(entry)])
+                    and (not regions or get_region(get_site(entry)) in regions)
                 )
 
             sent = [
@@ -180,7 +180,7 @@ def check_registry(history: History) -> None:
         ]
         history.check_case("A revoked key gets no state", not late, request, late[:1])
     for entry in history.curtailments:
-        regions = history.list_possible_regions(entry["device_id"], get_send_time(entry), entry["time"])
+        regions = history.list_possible_cells(entry["device_id"], get_send_time(entry), entry["time"])
         history.check_case("Only the owner curtails", get_site(entry) in regions, regions, entry)
     for entry in history.entries["login_refused"]:
         if entry["return_code"] in (4, 5, 404) and not any(
@@ -203,7 +203,7 @@ def check_registry(history: History) -> None:
         } - {"center"}
         history.check_case(
             "One owner",
-            owners == ({details["region"]} if details["enrollment"] == "enrolled" else set())
+            owners == ({details.get("cell", details["region"])} if details["enrollment"] == "enrolled" else set())
             and details["enrollment"] != "releasing",
             owners,
             expected,

@@ -14,7 +14,7 @@ from pathlib import Path
 CLIENTS = "payments markets equipment sign_on webhooks archive fleet"
 RUN_OPTIONS = {
     "zones": f"--voter-count 6 --zone-count 3 --fill-disks --cloud-outage-s 300 --with {CLIENTS}",
-    "site-loss": f"--with {CLIENTS} site_loss",
+    "site-loss": f"--cell-counts north=2 --with {CLIENTS} site_loss",
 }
 # Few runs have an amend that is pending until its event ends.
 RARE_CHECKS = {"P3 a refused amend commands no device"}

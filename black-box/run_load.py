@@ -61,9 +61,15 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--device-count", type=int, default=160, help="half use MQTT, and half CoAP")
     add_option("--hot-device-count", type=int, default=48, help="the devices that moves, imports and exemptions race on")
     add_option("--regions", type=lambda text: text.split(","), default="north,south", help="separated by commas")
+    add_option(
+        "--cell-counts",
+        type=lambda text: {region: int(count) for region, count in (item.split("=") for item in text.split(","))},
+        default={},
+        help="the regions of several cells, such as north=2",
+    )
     add_option("--center-count", type=int, default=3, help="a site of fewer than 3 nodes gets only faults of the whole site")
-    add_option("--voter-count", type=int, default=3, help="per region")
-    add_option("--non-voter-count", type=int, default=0, help="per region")
+    add_option("--voter-count", type=int, default=3, help="per cell")
+    add_option("--non-voter-count", type=int, default=0, help="per cell")
     add_option("--zone-count", type=int, default=0, help="most faults of a node then affect its whole zone")
     add_option("--request-rate", type=float, default=3.0, help="operator requests per second")
     add_option("--local-fraction", type=float, default=0.25, help="of the requests, to a region's own API")
@@ -98,6 +104,7 @@ def record_history(options: argparse.Namespace, output_directory: str) -> None:
         options.zone_count,
         SETTINGS,
         output_directory,
+        options.cell_counts,
     )
     try:
         cluster.record_entry(

@@ -16,7 +16,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any, TypeVar
 
-from history import Json, READING_INTERVAL_S
+from history import Json, READING_INTERVAL_S, get_region
 
 T = TypeVar("T")
 
@@ -60,7 +60,7 @@ class ServerCluster(ABC):
         self.log_directory = log_directory or self.work_directory
         self.start_time = time.time()
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.node_ids: dict[str, list[str]] = {}
+        self.node_ids: dict[str, list[str]] = {}  # By site: the center, or a cell.
         self.hosts: dict[str, str] = {}
         self.ports: dict[str, int] = {}
         self.node_environments: dict[str, dict[str, str]] = {}
@@ -103,6 +103,12 @@ class ServerCluster(ABC):
                 env={**os.environ, "GRIDSHED_JAVA_OPTIONS": self.server_options, **self.node_environments.get(node_id, {})},
             )
 
+    def list_operator_nodes(self, site: str) -> list[str]:
+        """Returns the nodes of the center, of a cell, or of all cells of a region."""
+        return self.node_ids.get(site) or [
+            node for cell, ids in self.node_ids.items() if get_region(cell) == site for node in ids
+        ]
+
     def get_node_directory(self, node_id: str) -> Path:
         return self.data_directory / "nodes" / node_id
 
@@ -135,9 +141,9 @@ class ServerCluster(ABC):
         **labels: Any,
     ) -> Json:
         """Returns the JSON body with the added field http_status, which is 0 if the outcome is unknown."""
-        node_id = node_id or random.choice(
-            [node for node in self.node_ids[site] if node in self.processes] or self.node_ids[site]
-        )
+        if not node_id:
+            node_ids = self.list_operator_nodes(site)
+            node_id = random.choice([node for node in node_ids if node in self.processes] or node_ids)
         headers = {"Authorization": "Bearer " + (token or self.token)}
         if method != "GET":
             headers["Idempotency-Key"] = key = key or uuid.uuid4().hex

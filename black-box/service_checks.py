@@ -4,7 +4,7 @@ import math
 import re
 from collections import Counter, defaultdict
 
-from history import CLOCK_TOLERANCE_S, History, Json, get_site, parse_time
+from history import CLOCK_TOLERANCE_S, History, Json, get_region, get_site, parse_time
 
 SETTLING_S = 5
 
@@ -50,7 +50,7 @@ def check_replicas(history: History) -> None:
         for entry in history.finals[name]:
             if entry["value"] is not None:
                 items = [item for item in entry["value"] if "until" not in item]
-                first = first_by_site.setdefault(get_site(entry), items)
+                first = first_by_site.setdefault(get_site(entry) if "local" in name else get_region(get_site(entry)), items)
                 history.check_case(
                     "A site's nodes agree on " + name,
                     items == first,
@@ -61,7 +61,10 @@ def check_replicas(history: History) -> None:
 
 def check_requests(history: History) -> None:
     audit_lists = [entry["value"] for entry in history.finals["list_audit"] if entry["value"]]
-    audit_counts = Counter(item.get("request_id") for item in (audit_lists or [[]])[0])
+    # Each cell of a region logs its own part of a request there.
+    audit_counts: Counter[str] = Counter()
+    for (key, _), count in Counter((item.get("request_id"), item.get("site")) for item in (audit_lists or [[]])[0]).items():
+        audit_counts[key] = max(audit_counts[key], count)
     for items in audit_lists:
         history.check_case(
             "One audit log", [item["hash"] for item in items[: len(audit_lists[0])]] == [item["hash"] for item in audit_lists[0]]
@@ -163,7 +166,7 @@ def check_availability(history: History) -> None:
             for start, end, fault in periods
             if start < entry["time"]
             and start_time < end + SETTLING_S
-            and (get_site(entry) == "center" or fault["site"] == get_site(entry))
+            and (get_site(entry) == "center" or get_region(fault["site"]) == get_region(get_site(entry)))
         ]
         if (
             entry.get("operation") not in ("create", "amend", "cancel", "exempt", "read_event", "read_device")

@@ -15,9 +15,17 @@ MAX_ARCHIVE_RECOVERY_S = 30
 RESTORE_TIMEOUT_S = 240
 
 
-def get_region_state(cluster: Cluster, region: str) -> str | None:
+def get_cell_state(cluster: Cluster, cell: str) -> str | None:
     regions = cluster.send_request("GET", "/v1/regions", timeout_s=6, is_recorded=False).get("regions", [])
-    return next((item["state"] for item in regions if item["region"] == region), None)
+    return next(
+        (
+            item["state"]
+            for region in regions
+            for item in region.get("cells", [region])
+            if item.get("cell", item["region"]) == cell
+        ),
+        None,
+    )
 
 
 def run_restore(cluster: Cluster, sites: list[str]) -> bool:
@@ -42,7 +50,7 @@ def restore_sites(cluster: Cluster, sites: list[str], record_loss: Callable[[], 
         cluster.start_node(node_id)
     for region in (site for site in sites if site != "center"):
         require_condition(
-            wait_until(lambda: get_region_state(cluster, region) == "needs_rebuild", RESTORE_TIMEOUT_S, 1),
+            wait_until(lambda: get_cell_state(cluster, region) == "needs_rebuild", RESTORE_TIMEOUT_S, 1),
             f"region={region} needs no rebuild",
         )
         path = f"/v1/regions/{region}/rebuild?exemptions_reconciled=true&scheduled_events=keep"
@@ -61,7 +69,7 @@ class SiteLossExtension(Extension):
         choices: list[list[str]] = []
         while time.time() + 120 < workload.deadline:
             time.sleep(self.random.uniform(15, 45))
-            region, other_region = self.random.choices(self.cluster.regions, k=2)
+            region, other_region = self.random.choices(self.cluster.cells, k=2)
             choices = choices or self.random.sample([[region], ["center"], ["center", other_region]], 3)
             sites = choices.pop()
             with ExitStack() as locks:

@@ -14,7 +14,7 @@ from functools import partial
 from cluster import Cluster
 from coap_device import CoapDevice
 from device import DEVICE_POWER_W, Device, EVENT_LOOP
-from history import Json, READING_INTERVAL_S
+from history import Json, READING_INTERVAL_S, get_region
 from mqtt_device import MqttDevice
 from server_cluster import format_time, require_condition, wait_until
 
@@ -51,6 +51,13 @@ def format_readings(readings: Iterable[tuple[str, int, int]]) -> str:
 def export_credentials(cluster: Cluster, device_ids: Iterable[str]) -> list[dict[str, str]]:
     export = cluster.send_request("POST", "/v1/credential-exports", {"device_ids": list(device_ids)}, is_recorded=False)
     return list(csv.DictReader(io.StringIO(export["text"]))) if export["http_status"] == 200 else []
+
+
+def record_placement(cluster: Cluster, device_ids: Iterable[str]) -> dict[str, str]:
+    """Returns the cell that the center has chosen for each device."""
+    cells = {row["device_id"]: row.get("cell") or row["region"] for row in export_credentials(cluster, device_ids)}
+    cluster.record_entry("placement", cells=cells)
+    return cells
 
 
 def connect_devices(cluster: Cluster, device_ids: Iterable[str], coap_fraction: float = 0.5) -> dict[str, Device]:
@@ -108,6 +115,7 @@ class Workload:
             "device_id,region,device_type,rated_kw,home_id,feeder,program,comfort_min,connector\n" + "".join(rows),
             operation="import",
         )
+        record_placement(cluster, self.device_ids)
         self.devices = connect_devices(cluster, [device_id for device_id in self.device_ids if device_id not in relayed_ids])
         self.devices |= connect_devices(cluster, relayed_ids, coap_fraction=0) if relayed_ids else {}
         for device in self.devices.values():
@@ -127,7 +135,8 @@ class Workload:
         cluster, key = self.cluster, uuid.uuid4().hex
         send_attempt = partial(cluster.send_request, method, path, body, site, key, operation=operation)
         if self.random.random() < 0.25 and operation not in ("import", "import_exemptions"):
-            for node_id in self.random.sample(cluster.node_ids[site], min(2, len(cluster.node_ids[site]))):
+            node_ids = cluster.list_operator_nodes(site)
+            for node_id in self.random.sample(node_ids, min(2, len(node_ids))):
                 self.attempt_executor.submit(send_attempt, node_id)
         for _ in range(attempt_count):
             response = send_attempt()
@@ -307,14 +316,17 @@ class Workload:
     def request_result(self) -> None:
         if self.event_ids:
             event_id, site = self.random.choice(self.event_ids[-12:]), self.select_site()
-            path = f"/v1/events/{event_id}/results" + ("" if site == "center" else f"/regions/{site}/versions")
+            cells = [cell for cell in self.cluster.cells if get_region(cell) == site]
+            path = f"/v1/events/{event_id}/results" + (f"/regions/{self.random.choice(cells)}/versions" if cells else "")
             self.cluster.send_request("POST", path, {}, site, timeout_s=20, operation="request_result")
 
     def read_results(self) -> None:
         if self.event_ids:
-            event_id, region = self.random.choice(self.event_ids[-12:]), self.random.choice(self.cluster.regions)
+            event_id, cell = self.random.choice(self.event_ids[-12:]), self.random.choice(self.cluster.cells)
             self.cluster.send_request("GET", f"/v1/events/{event_id}/results", timeout_s=10, operation="read_versions")
-            path, site = f"/v1/events/{event_id}/results/regions/{region}/versions", self.random.choice(["center", region])
+            path, site = f"/v1/events/{event_id}/results/regions/{cell}/versions", self.random.choice(
+                ["center", get_region(cell)]
+            )
             self.cluster.send_request("GET", path, site=site, timeout_s=10, operation="read_regional_versions")
 
     def read_event(self) -> None:

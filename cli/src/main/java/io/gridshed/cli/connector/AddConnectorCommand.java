@@ -55,7 +55,7 @@ final class AddConnectorCommand extends TopologyChangeCommand {
             names = "--region",
             paramLabel = "REGION",
             split = ",",
-            description = "Where to add processes (default: every region).")
+            description = "The regions or cells in which to add processes (default: all).")
     private List<String> regions = new ArrayList<>();
 
     @Option(
@@ -81,7 +81,7 @@ final class AddConnectorCommand extends TopologyChangeCommand {
 
     @Override
     protected int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
-        regions.forEach(config::getRegion);
+        List<String> cells = regions.isEmpty() ? config.getCellNames() : config.resolveSites(regions); Checks.checkInput(!cells.contains(ClusterConfig.CENTER), "--region must name regions or cells");
         Checks.checkInput(
                 processCount >= 1 && processCount <= MAX_PROCESS_COUNT,
                 "--process-count=" + processCount + " must be from 1 to " + MAX_PROCESS_COUNT);
@@ -91,9 +91,7 @@ final class AddConnectorCommand extends TopologyChangeCommand {
             ConnectorConfig connector = createConnector(config);
             ConnectorProcess.checkSettings(connector);
             layout.putConnector(connector);
-            for (String cell : regions.isEmpty()
-                    ? config.getCellNames()
-                    : config.getCellMap().listCells(ImmutableSet.copyOf(regions))) {
+            for (String cell : cells) {
                 layout.addProcesses(
                         name,
                         cell,
