@@ -23,7 +23,7 @@ from typing import Any
 # mypy: no-warn-unused-ignores
 import yaml  # type: ignore[import]
 
-from history import Json, list_cells
+from history import Json, get_region, list_cells
 from server_cluster import ServerCluster, create_server_options, require_condition, wait_until
 
 BASE_PORT = 14500  # The network namespaces are private, so no port can be in use.
@@ -72,12 +72,14 @@ class Cluster(ServerCluster):
         self.site_locks = {site: threading.Lock() for site in ["center", *self.cells]}  # A fault holds its site's lock.
         arguments = [f"--zones=zone-{index}" for index in range(zone_count)]
         arguments += [f"--cell-count={region}={count}" for region, count in (cell_counts or {}).items()]
+        hosts_by_option: dict[tuple[str, str], list[str]] = defaultdict(list)
         for site_index, site in enumerate(["center", *self.cells]):
             count = center_count if site == "center" else voter_count
             hosts = [f"10.77.{site_index * 16 + index + 1}.2" for index in range(count + (site != "center") * non_voter_count)]
-            arguments += ["--hosts", f"{site}={','.join(hosts[:count])}"]
-            if hosts[count:]:
-                arguments += ["--non-voter-hosts", f"{site}={','.join(hosts[count:])}"]
+            # The cells of a region divide its hosts in order.
+            hosts_by_option["--hosts", get_region(site)] += hosts[:count]
+            hosts_by_option["--non-voter-hosts", get_region(site)] += hosts[count:]
+        arguments += [f"{option}={name}={','.join(hosts)}" for (option, name), hosts in hosts_by_option.items() if hosts]
         self.initialize_cluster(BASE_PORT, "--time-zone", "UTC", *arguments)
         self.update_settings(**settings)
         self.create_service_certificate()

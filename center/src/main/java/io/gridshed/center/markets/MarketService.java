@@ -1,5 +1,8 @@
 package io.gridshed.center.markets;
 
+import java.util.ArrayList;
+import com.google.common.collect.Range;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -247,7 +250,7 @@ public final class MarketService {
         Set<String> regions = new TreeSet<>(event.getSharesMap().keySet());
         Map<String, Map<List<TimeRange>, MemberHomes.Builder>> membersByRegion =
                 Maps.toMap(regions, _ -> new LinkedHashMap<>());
-        int deviceCount = 0;
+        int deviceCount = 0; List<String> splitHomeIds = new ArrayList<>(); Range<Long> period = Range.closedOpen(event.getStartMillis(), Math.max(event.getStartMillis(), event.getEndMillis()));
         for (String homeId : homeIds) {
             Map<Integer, RangeSet<Long>> memberships = history.findMemberships(homeId);
             int count = (int) memberships.values().stream()
@@ -259,7 +262,7 @@ public final class MarketService {
                 memberships.forEach(
                         (index, times) -> meterRegions.addDevice(times, directory.getOwnershipPeriods(index)));
             }
-            long homeHash = ResourceHomes.hashHomeId(homeId);
+            if (meterRegions.isSplit(period)) { splitHomeIds.add(homeId); } long homeHash = ResourceHomes.hashHomeId(homeId);
             membersByRegion.forEach((region, members) -> members.computeIfAbsent(
                             meterRegions.listExcludedTimes(region),
                             times -> MemberHomes.newBuilder().addAllExcludedTimes(times))
@@ -284,7 +287,7 @@ public final class MarketService {
                 membersHash.hash().toString(),
                 deviceCount,
                 qualifyCells(loads),
-                HourlyPerformance.computeHours(resource, loads.values()));
+                HourlyPerformance.computeHours(resource, loads.values()), splitHomeIds.isEmpty() ? null : splitHomeIds);
     }
 
     /** Each cell selects its own baseline days, so the loads of a region's cells stay apart. */

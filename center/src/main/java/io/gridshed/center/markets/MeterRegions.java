@@ -15,7 +15,10 @@ final class MeterRegions {
     private final Set<String> eventRegions;
     private final Map<String, RangeSet<Long>> timesByRegion = new HashMap<>();
 
-    MeterRegions(Set<String> eventRegions) {
+    /** Includes the cells outside the event, and the times that another cell measures. */
+private final Map<String, RangeSet<Long>> ownedTimesByCell = new HashMap<>();
+
+MeterRegions(Set<String> eventRegions) {
         this.eventRegions = eventRegions;
     }
 
@@ -24,7 +27,7 @@ final class MeterRegions {
         for (long startMillis = 0; startMillis < periods.getEndMillis(); ) {
             long endMillis = periods.getNextChangeMillis(startMillis);
             String region = periods.findOwner(startMillis).orElseThrow();
-            if (eventRegions.contains(region)) {
+            ownedTimesByCell.computeIfAbsent(region, _ -> TreeRangeSet.create()).addAll(membership.subRangeSet(Range.closedOpen(startMillis, endMillis))); if (eventRegions.contains(region)) {
                 RangeSet<Long> times =
                         TreeRangeSet.create(membership.subRangeSet(Range.closedOpen(startMillis, endMillis)));
                 timesByRegion.values().forEach(times::removeAll);
@@ -50,5 +53,17 @@ final class MeterRegions {
                         .setEndMillis(range.upperEndpoint())
                         .build())
                 .toList();
+    }
+
+/** Returns whether several cells own devices of the home at some time in {@code period}. Its meter then counts as missing. */
+    boolean isSplit(Range<Long> period) {
+        RangeSet<Long> ownedTimes = TreeRangeSet.create();
+        for (RangeSet<Long> times : ownedTimesByCell.values()) {
+            if (times.subRangeSet(period).asRanges().stream().anyMatch(ownedTimes::intersects)) {
+                return true;
+            }
+            ownedTimes.addAll(times);
+        }
+        return false;
     }
 }

@@ -1,5 +1,13 @@
 package io.gridshed.cli.operator;
 
+import java.util.Map;
+import com.google.common.collect.Maps;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.scenario.Scenario;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -45,24 +53,30 @@ class CellResultsEndToEndTest {
     private Path directory;
     private InProcessCluster cluster;
     private JsonNode report;
-    private JsonNode version;
+    private JsonNode version; private String premisesText; private String premisesHash;
 
     @BeforeAll
     void runEvent(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         Path scenarioFile =
                 Path.of(Resources.getResource(getClass(), "three-cells.yaml").toURI());
-        ClusterInitializer.initializeCluster(
+        Scenario scenario = ScenarioFiles.readScenario(scenarioFile, ScenarioFiles.Overrides.NONE).scenario(); ClusterInitializer.initializeCluster(
                 ClusterDirectory.locateCluster(directory.resolve("cluster")),
-                ScenarioSettings.createLocalConfig(
-                        ScenarioFiles.readScenario(scenarioFile, ScenarioFiles.Overrides.NONE)
-                                .scenario(),
+                ScenarioSettings.createLocalConfig(scenario,
                         /* basePort= */ 0));
         cluster = new InProcessCluster(directory.resolve("cluster"), SystemTimeSource.INSTANCE);
         cluster.awaitRegions();
-        runSuccessfully("scenario run", scenarioFile, "--output", directory.resolve("run"));
+        scatterDevices(new Population(scenario.getFleetDefinition())); runSuccessfully("scenario run", scenarioFile, "--output", directory.resolve("run"));
         report = Mappers.JSON.readTree(directory.resolve("run/report.json").toFile());
-        version = cluster.runForJson("results request E1");
+        // The scenario ends on the premises source.
+        premisesText = runSuccessfully("results export E1 --output", directory.resolve("premises"));
+        premisesHash = cluster.runForJson("results show E1").findParents("event").getLast().at("/event/hash").asText();
+        version = cluster.runForJson("results request E1 --source devices"); }
+
+    /** Enrolls some devices apart from their homes. They keep their cells when the scenario's import gives them their homes. */
+    private void scatterDevices(Population population) throws IOException {
+        String rows = IntStream.range(0, 300).mapToObj(device -> "%s,%s,thermostat,1.6,s%d\n".formatted(Population.formatDeviceId(device), population.getRegion(device), device)).collect(Collectors.joining());
+        runSuccessfully("device import", Files.writeString(directory.resolve("scattered.csv"), "device_id,region,device_type,rated_kw,substation\n" + rows));
     }
 
     @AfterAll
@@ -114,7 +128,7 @@ class CellResultsEndToEndTest {
         assertThat(runSuccessfully("results show E1"))
                 .containsPattern("\\nnorth +")
                 .containsPattern("\\nnorth/north-b +");
-        assertThat(auditOffline(export)).startsWith("PASSED");
+        assertThat(auditOffline(export, version.at("/event/hash").asText())).startsWith("PASSED");
     }
 
     @Test
@@ -135,7 +149,7 @@ class CellResultsEndToEndTest {
             Path proof = Files.writeString(
                     directory.resolve("proof.json"), runSuccessfully("results proof E1 --json", deviceId));
 
-            assertThat(auditOffline(proof)).startsWith("PASSED").contains("north/" + cell);
+            assertThat(auditOffline(proof, version.at("/event/hash").asText())).startsWith("PASSED").contains("north/" + cell);
         }
     }
 
@@ -181,13 +195,32 @@ class CellResultsEndToEndTest {
 
     @Test
     @Order(6)
+    void listsTheSplitHomesAndPaysThemFromTheirDeviceMeters() throws IOException {
+        Path splitHomes = directory.resolve("premises/split-homes.csv");
+        List<String> homeIds = readRows(splitHomes).map(List::getFirst).toList();
+        Path lines = directory.resolve("adjustments.csv");
+        runSuccessfully("program set default --source premises --rates-from 2020-01-01");
+
+        runSuccessfully("payment run");
+        runSuccessfully("payment export 2 --lines --output", lines);
+
+        assertThat(homeIds).isNotEmpty();
+        assertThat(premisesText).contains("SPLIT HOMES");
+        // A line has the home's whole measurement, which changes with the source for the other homes.
+    assertThat(Maps.difference(readMeasurements(directory.resolve("lines.csv")), readMeasurements(lines)).entriesDiffering().keySet()).isNotEmpty().doesNotContainAnyElementsOf(homeIds);
+assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith("PASSED");
+        Files.delete(splitHomes);
+        assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith("FAILED").contains("split-homes.csv");
+    }
+
+    @Test @Order(7)
     void backsUpEveryCellOfARegion() {
         assertThat(runSuccessfully("backup create --site north", directory.resolve("backup")))
                 .contains(CELLS.toString());
     }
 
     @Test
-    @Order(7)
+    @Order(8)
     void exemptsAndCancelsInEveryCellOfACutOffRegion() throws IOException {
         runUntilAcknowledged("event create --event-id E2 --region north --target-mw 0.3 --duration 1h --confirm");
         List<String> deviceIds = List.of(findDevice("north-a"), findDevice("north-c"));
@@ -234,7 +267,7 @@ class CellResultsEndToEndTest {
     }
 
     @Test
-    @Order(8)
+    @Order(9)
     void acknowledgesACancelOnlyOnceEveryCellHasIt() throws Exception {
         cluster.awaitRegions();
         runUntilAcknowledged("event create --event-id E3 --region north --target-mw 0.3 --duration 1h --confirm");
@@ -281,14 +314,13 @@ class CellResultsEndToEndTest {
                 .filter(manifest -> manifest.path("region").asText().equals(region));
     }
 
-    private String auditOffline(Path path) {
+    private String auditOffline(Path path, String newestHash) {
         return InProcessCluster.runOffline(
                         "results audit",
                         path,
                         "--public-key",
                         directory.resolve("cluster/secrets/results-public.pem"),
-                        "--newest-hash",
-                        version.at("/event/hash").asText())
+                        "--newest-hash", newestHash)
                 .out();
     }
 
@@ -306,6 +338,10 @@ class CellResultsEndToEndTest {
         Output output = cluster.runCli(command, arguments);
         assertThat(output.exitStatus()).as("%s: %s", command, output).isZero();
         return output.out();
+    }
+
+    private static Map<String, String> readMeasurements(Path lines) throws IOException {
+        return readRows(lines).filter(row -> row.get(4).equals("E1")).collect(Collectors.toMap(row -> row.get(2), row -> row.get(7)));
     }
 
     private static long sumValues(JsonNode items, String name) {

@@ -8,6 +8,7 @@ fleet:
   region_fractions: {north: 0.8, south: 0.2}
   devices_per_home_mean: 1.6
   load_model: statistical
+  premises_meters: {interval_s: 2, delay_s: 0, other_load_kw_mean: 0.8}
   device_types:
     thermostat: {fraction: 1.0, load_kw_mean: 1.6, shed_kw_mean: 0.8, shed_kw_sigma: 0.1, active_fraction: 1.0}
 telemetry: {interval_s: 2, history_h: 0.05}

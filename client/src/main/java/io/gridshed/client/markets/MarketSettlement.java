@@ -25,6 +25,7 @@ public record MarketSettlement(
      * @param membersHash the SHA-256 of the homes in UTF-8 byte order, each followed by a line feed
      * @param deviceCount the devices of those homes, or one per home with the premises source, of which each region's sum has the measurable ones
      * @param regions the load of each region or, under {@code REGION/CELL}, of each of its cells
+     * @param splitHomeIds with the premises source: the homes whose meters the sums omit while several cells have their devices; null if there is none
      */
     public record Performance(
             MarketResource resource,
@@ -32,7 +33,7 @@ public record MarketSettlement(
             String membersHash,
             int deviceCount,
             Map<String, SummedLoad> regions,
-            List<Hour> hours) {}
+            List<Hour> hours, @Nullable List<String> splitHomeIds) {}
 
     /**
      * The part of one clock hour in which the event was in force.
