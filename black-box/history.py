@@ -48,9 +48,7 @@ def name_cells(value: Any, cell_counts: dict[str, int], is_creation: bool) -> No
         return
     if "cell" in value and "region" in value and "device_id" not in value:
         value["region"] = value["cell"]
-    if isinstance(parts := value.get("regions"), dict):
-        value["regions"] = {name.split("/")[-1]: part for name, part in parts.items()}
-    elif "event" in value and parts:
+    if "event" in value and (parts := value.get("regions")):
         value["regions"] = [cell for part in parts for cell in part.get("cells", [part])]
     for name in ("effective", "refused"):
         if f"{name}_regions" in value:

@@ -228,6 +228,7 @@ def check_settlements(history: History) -> None:
         history.check_case("Market: the signature is valid", is_signature_valid(history, entry["value"]), entry["event_id"])
         resources = find_resources(history, parse_time(summary["start"]))
         for performance in json.loads(entry["value"]["document"])["resources"]:
+            performance["regions"] = {name.split("/")[-1]: load for name, load in performance["regions"].items()}  # By cell.
             terms, home_ids = resources[performance["resource"]["name"]]
             has_terms = terms.items() <= performance["resource"].items() and performance["home_count"] == len(home_ids)
             history.check_case(
