@@ -118,7 +118,7 @@ public final class CenterState {
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
         messages = new RegistryMessages(directory, coverage);
-        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, formerRegions);
+        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, formerRegions, version);
         transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
         resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
         provisionalOwnership = new ProvisionalOwnership(directory, resender);

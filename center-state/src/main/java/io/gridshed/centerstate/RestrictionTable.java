@@ -1,5 +1,7 @@
 package io.gridshed.centerstate;
 
+import io.gridshed.registry.format.StateVersion;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterators;
 import io.gridshed.proto.cell.DeviceRecord;
@@ -38,6 +40,7 @@ public final class RestrictionTable {
     private final EventTable events;
     private final RestrictionCoverage coverage;
     private final FormerCells formerRegions;
+    private final StateVersion version;
 
     RestrictionTable(
             DeviceDirectory directory,
@@ -45,13 +48,15 @@ public final class RestrictionTable {
             Outbox outbox,
             EventTable events,
             RestrictionCoverage coverage,
-            FormerCells formerRegions) {
+            FormerCells formerRegions,
+ StateVersion version) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
         this.events = events;
         this.coverage = coverage;
         this.formerRegions = formerRegions;
+ this.version = version;
     }
 
     public Optional<RestrictionRecord> findRestriction(String restrictionId) {
@@ -198,6 +203,13 @@ public final class RestrictionTable {
         RoaringBitmap remainingMembers = RoaringBitmap.andNot(
                 directory.findHomeDevices(uncovered.getHomeIdsList()),
                 directory.findDevices(uncovered.getDeviceIdsList()));
+        if (version.isAtLeastVersion7()) {
+            // Each cell of a split home removes its own part, and the later removal must not undo the earlier one.
+            Restriction earlier = findRestriction(restrictionId).orElseThrow().getNarrowing();
+            remainingMembers.andNot(RoaringBitmap.and(
+                    directory.findDevices(earlier.getDeviceIdsList()),
+                    directory.findHomeDevices(earlier.getHomeIdsList())));
+        }
         Restriction remaining = coverage.narrowRecord(uncovered);
         coverage.retainDevices(
                 restrictionId,

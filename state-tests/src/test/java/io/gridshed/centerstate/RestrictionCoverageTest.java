@@ -1,5 +1,9 @@
 package io.gridshed.centerstate;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import io.gridshed.proto.cell.RestrictionKind;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -150,6 +154,39 @@ class RestrictionCoverageTest {
         assertThat(center.isExempt("north", "n1")).isFalse();
         assertThat(List.of("s1", "n2")).allMatch(deviceId -> center.isExempt("north", deviceId));
         assertThat(center.isExempt("south", "s2")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesTheExemptionOfASplitHomeThatBothCellsHaveRemoved(boolean isAddedLocally) {
+        List<String> cells = List.of("north", "south");
+        center.importDevices("north", "h1", "n1");
+        center.importDevices("south", "h1", "s1");
+        if (!isAddedLocally) {
+            exemptHome("x1", "h1");
+        }
+        center.deliverAllItems();
+
+        for (String cell : cells) {
+            if (isAddedLocally) {
+                center.applyLocalAction(
+                        cell,
+                        LocalAction.newBuilder()
+                                .setAddRestriction(Restriction.newBuilder()
+                                        .setRestrictionId("x1")
+                                        .setKind(RestrictionKind.RESTRICTION_KIND_EXEMPTION)
+                                        .addHomeIds("h1")));
+            }
+            center.applyLocalAction(cell, LocalAction.newBuilder().setNarrowRestrictionId("x1"));
+        }
+        cells.forEach(center::mergeLocalActions);
+        center.deliverAllItems();
+
+        assertThat(center.isExempt("north", "n1")).isFalse();
+        assertThat(center.isExempt("south", "s1")).isFalse();
+        assertThat(center.state.getRestrictions().listRestrictions())
+                .singleElement()
+                .matches(RestrictionRecord::getIsRemoved);
     }
 
     @Test
