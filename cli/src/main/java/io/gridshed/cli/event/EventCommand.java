@@ -1,5 +1,7 @@
 package io.gridshed.cli.event;
 
+import io.gridshed.client.operator.ApiRequest;
+
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
@@ -272,8 +274,16 @@ public final class EventCommand {
 
     @Command(name = "list", description = "List events, newest first.")
     static final class ListEvents extends ListCommand<EventSummary> {
+        @Option(names = "--cell", paramLabel = "CELL", description = "With --site: only the events of this cell.")
+        private @Nullable String cell;
+
         ListEvents() {
             super("/v1/events", EventSummary.class, "EVENT", "STATE", "TARGET_MW", "START", "END", "REGIONS", "NAME");
+        }
+
+        @Override
+        protected ApiRequest addFilters(ApiRequest request) {
+            return request.withQuery("cell", cell);
         }
 
         @Override

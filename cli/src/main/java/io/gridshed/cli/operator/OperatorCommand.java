@@ -71,6 +71,11 @@ public abstract class OperatorCommand implements Callable<Integer> {
         }
     }
 
+    /** Refuses a {@code --site} that names a region of several cells. */
+    protected final void checkSingleSite() {
+        connection.checkSingleSite();
+    }
+
     protected final boolean isJsonOutput() {
         return isJson;
     }

@@ -87,7 +87,8 @@ public final class RegionCommand {
     static final class ResetTime extends OperatorCommand {
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            TimeReset reset = client.sendRequest(ApiRequest.createRequest("POST", TimeReset.PATH), TimeReset.class);
+            checkSingleSite();
+ TimeReset reset = client.sendRequest(ApiRequest.createRequest("POST", TimeReset.PATH), TimeReset.class);
             printResult(
                     reset,
                     out -> out.println(

@@ -276,6 +276,7 @@ assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith
 
         Output partial = sendCancel("north-a-1");
         runUntilAcknowledged("device exempt --site north-b --reason test", deviceId);
+        assertThat(runSuccessfully("event list --site north-a --cell north-b")).contains("E3");
         cluster.startSite("north-c");
 
         assertThat(partial.exitStatus()).isEqualTo(504);
@@ -286,6 +287,12 @@ assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith
                         .at("/event/state")
                         .asText())
                 .isEqualTo("cancelled");
+    }
+
+    @Test
+    @Order(10)
+    void refusesToResetTheTimeOfAnUnspecifiedCell() {
+        assertThat(cluster.runCli("region reset-time --site north").err()).contains("names the cells " + CELLS);
     }
 
     private Output sendCancel(String nodeId) throws IOException, InterruptedException {
