@@ -84,6 +84,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [One record of when a device may have been curtailed](curtailment-periods.md)
 - [Shadow table: one shared immutable record per decision](shadow-table.md)
 - [When a region acknowledges a release](acknowledgement.md)
+- [One request to a cut-off region reaches all of its cells](region-api-across-cells.md)
 - [Delivering from the center to the regions](center-delivery.md)
 - [Fences and batches between the center and a cell](fenced-delivery.md)
 - [One list of ownership periods per device](ownership-periods.md)
@@ -178,6 +179,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Accuracy of verified totals](verification-accuracy.md)
 - [Long rows stay whole](long-rows.md)
 - [What a result version stores](result-storage.md)
+- [Results of a region of several cells](results-across-cells.md)
 - [Results are computed on all voters](results-on-all-voters.md)
 - [The speed of a result](result-speed.md)
 - [Two requests made two versions](unchanged-results.md)
