@@ -1,7 +1,5 @@
 package io.gridshed.centerstate;
 
-import io.gridshed.registry.format.StateVersion;
-
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterators;
 import io.gridshed.proto.cell.DeviceRecord;
@@ -15,6 +13,7 @@ import io.gridshed.proto.center.RestrictionRecord;
 import io.gridshed.registry.device.DeviceField;
 import io.gridshed.registry.device.IdLists;
 import io.gridshed.registry.format.Bitmaps;
+import io.gridshed.registry.format.StateVersion;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -49,14 +48,14 @@ public final class RestrictionTable {
             EventTable events,
             RestrictionCoverage coverage,
             FormerCells formerRegions,
- StateVersion version) {
+            StateVersion version) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
         this.events = events;
         this.coverage = coverage;
         this.formerRegions = formerRegions;
- this.version = version;
+        this.version = version;
     }
 
     public Optional<RestrictionRecord> findRestriction(String restrictionId) {

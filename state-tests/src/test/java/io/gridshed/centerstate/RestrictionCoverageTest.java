@@ -1,15 +1,12 @@
 package io.gridshed.centerstate;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import io.gridshed.proto.cell.RestrictionKind;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.gridshed.proto.cell.LocalAction;
 import io.gridshed.proto.cell.ReleaseDevices;
 import io.gridshed.proto.cell.Restriction;
+import io.gridshed.proto.cell.RestrictionKind;
 import io.gridshed.proto.cell.SnapshotPart;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.OperatorRequest;
@@ -23,6 +20,8 @@ import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestrictionCoverageTest {
     private static final List<String> DEVICE_IDS = List.of("d0", "d1", "d2", "d3");

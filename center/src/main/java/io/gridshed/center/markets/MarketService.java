@@ -1,8 +1,5 @@
 package io.gridshed.center.markets;
 
-import java.util.ArrayList;
-import com.google.common.collect.Range;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -11,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -60,6 +58,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -250,7 +249,10 @@ public final class MarketService {
         Set<String> regions = new TreeSet<>(event.getSharesMap().keySet());
         Map<String, Map<List<TimeRange>, MemberHomes.Builder>> membersByRegion =
                 Maps.toMap(regions, _ -> new LinkedHashMap<>());
-        int deviceCount = 0; List<String> splitHomeIds = new ArrayList<>(); Range<Long> period = Range.closedOpen(event.getStartMillis(), Math.max(event.getStartMillis(), event.getEndMillis()));
+        int deviceCount = 0;
+        List<String> splitHomeIds = new ArrayList<>();
+        Range<Long> period =
+                Range.closedOpen(event.getStartMillis(), Math.max(event.getStartMillis(), event.getEndMillis()));
         for (String homeId : homeIds) {
             Map<Integer, RangeSet<Long>> memberships = history.findMemberships(homeId);
             int count = (int) memberships.values().stream()
@@ -262,7 +264,10 @@ public final class MarketService {
                 memberships.forEach(
                         (index, times) -> meterRegions.addDevice(times, directory.getOwnershipPeriods(index)));
             }
-            if (meterRegions.isSplit(period)) { splitHomeIds.add(homeId); } long homeHash = ResourceHomes.hashHomeId(homeId);
+            if (meterRegions.isSplit(period)) {
+                splitHomeIds.add(homeId);
+            }
+            long homeHash = ResourceHomes.hashHomeId(homeId);
             membersByRegion.forEach((region, members) -> members.computeIfAbsent(
                             meterRegions.listExcludedTimes(region),
                             times -> MemberHomes.newBuilder().addAllExcludedTimes(times))
@@ -287,7 +292,8 @@ public final class MarketService {
                 membersHash.hash().toString(),
                 deviceCount,
                 qualifyCells(loads),
-                HourlyPerformance.computeHours(resource, loads.values()), splitHomeIds.isEmpty() ? null : splitHomeIds);
+                HourlyPerformance.computeHours(resource, loads.values()),
+                splitHomeIds.isEmpty() ? null : splitHomeIds);
     }
 
     /** Each cell selects its own baseline days, so the loads of a region's cells stay apart. */

@@ -16,9 +16,9 @@ final class MeterRegions {
     private final Map<String, RangeSet<Long>> timesByRegion = new HashMap<>();
 
     /** Includes the cells outside the event, and the times that another cell measures. */
-private final Map<String, RangeSet<Long>> ownedTimesByCell = new HashMap<>();
+    private final Map<String, RangeSet<Long>> ownedTimesByCell = new HashMap<>();
 
-MeterRegions(Set<String> eventRegions) {
+    MeterRegions(Set<String> eventRegions) {
         this.eventRegions = eventRegions;
     }
 
@@ -27,7 +27,10 @@ MeterRegions(Set<String> eventRegions) {
         for (long startMillis = 0; startMillis < periods.getEndMillis(); ) {
             long endMillis = periods.getNextChangeMillis(startMillis);
             String region = periods.findOwner(startMillis).orElseThrow();
-            ownedTimesByCell.computeIfAbsent(region, _ -> TreeRangeSet.create()).addAll(membership.subRangeSet(Range.closedOpen(startMillis, endMillis))); if (eventRegions.contains(region)) {
+            ownedTimesByCell
+                    .computeIfAbsent(region, _ -> TreeRangeSet.create())
+                    .addAll(membership.subRangeSet(Range.closedOpen(startMillis, endMillis)));
+            if (eventRegions.contains(region)) {
                 RangeSet<Long> times =
                         TreeRangeSet.create(membership.subRangeSet(Range.closedOpen(startMillis, endMillis)));
                 timesByRegion.values().forEach(times::removeAll);
@@ -55,7 +58,7 @@ MeterRegions(Set<String> eventRegions) {
                 .toList();
     }
 
-/** Returns whether several cells own devices of the home at some time in {@code period}. Its meter then counts as missing. */
+    /** Returns whether several cells own devices of the home at some time in {@code period}. Its meter then counts as missing. */
     boolean isSplit(Range<Long> period) {
         RangeSet<Long> ownedTimes = TreeRangeSet.create();
         for (RangeSet<Long> times : ownedTimesByCell.values()) {

@@ -26,7 +26,8 @@ class MeterRegionsTest {
                 .containsExactly(tuple(0L, 1000L));
         assertThat(regions.listExcludedTimes("north"))
                 .extracting(TimeRange::getStartMillis, TimeRange::getEndMillis)
-                .containsExactly(tuple(1000L, Long.MAX_VALUE)); assertThat(regions.isSplit(Range.closedOpen(0L, 2000L))).isFalse();
+                .containsExactly(tuple(1000L, Long.MAX_VALUE));
+        assertThat(regions.isSplit(Range.closedOpen(0L, 2000L))).isFalse();
     }
 
     @Test
@@ -40,6 +41,7 @@ class MeterRegionsTest {
         assertThat(regions.listExcludedTimes("south")).isEmpty();
         assertThat(regions.listExcludedTimes("west"))
                 .extracting(TimeRange::getStartMillis, TimeRange::getEndMillis)
-                .containsExactly(tuple(0L, Long.MAX_VALUE)); assertThat(regions.isSplit(Range.closedOpen(0L, 2000L))).isTrue();
+                .containsExactly(tuple(0L, Long.MAX_VALUE));
+        assertThat(regions.isSplit(Range.closedOpen(0L, 2000L))).isTrue();
     }
 }

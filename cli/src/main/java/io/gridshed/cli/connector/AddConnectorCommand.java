@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
-import com.google.common.collect.ImmutableSet;
 import io.gridshed.cli.cluster.TopologyChangeCommand;
 import io.gridshed.cli.cluster.TopologyPublisher;
 import io.gridshed.cli.common.ExitStatus;
@@ -81,7 +80,8 @@ final class AddConnectorCommand extends TopologyChangeCommand {
 
     @Override
     protected int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
-        List<String> cells = regions.isEmpty() ? config.getCellNames() : config.resolveSites(regions); Checks.checkInput(!cells.contains(ClusterConfig.CENTER), "--region must name regions or cells");
+        List<String> cells = regions.isEmpty() ? config.getCellNames() : config.resolveSites(regions);
+        Checks.checkInput(!cells.contains(ClusterConfig.CENTER), "--region must name regions or cells");
         Checks.checkInput(
                 processCount >= 1 && processCount <= MAX_PROCESS_COUNT,
                 "--process-count=" + processCount + " must be from 1 to " + MAX_PROCESS_COUNT);

@@ -1,7 +1,5 @@
 package io.gridshed.cli.event;
 
-import io.gridshed.client.operator.ApiRequest;
-
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
@@ -10,6 +8,7 @@ import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;

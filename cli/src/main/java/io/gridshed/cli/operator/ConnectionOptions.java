@@ -77,7 +77,8 @@ public final class ConnectionOptions {
     /** For a command that acts on the cell of the node that receives it. */
     void checkSingleSite() {
         if (urls == null) {
-            List<String> sites = dataDirectory.getClusterDirectory().readConfig().resolveSites(List.of(site));
+            List<String> sites =
+                    dataDirectory.getClusterDirectory().readConfig().resolveSites(List.of(site));
             Checks.checkInput(
                     sites.size() == 1,
                     "--site=" + site + " names the cells " + sites + "; pass one of them as " + site + "/CELL");

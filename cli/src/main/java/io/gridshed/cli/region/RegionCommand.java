@@ -88,7 +88,7 @@ public final class RegionCommand {
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
             checkSingleSite();
- TimeReset reset = client.sendRequest(ApiRequest.createRequest("POST", TimeReset.PATH), TimeReset.class);
+            TimeReset reset = client.sendRequest(ApiRequest.createRequest("POST", TimeReset.PATH), TimeReset.class);
             printResult(
                     reset,
                     out -> out.println(

@@ -115,8 +115,13 @@ public final class SettlementCommand {
                                     .sum()));
                 }
                 table.printTable(out);
-                settlement.resources().stream().filter(performance -> performance.splitHomeIds() != null).forEach(performance -> out.printf(
-                        "SPLIT HOMES, not in the figures of %s: %d homes have devices in several cells. %s lists them.%n", performance.resource().name(), requireNonNull(performance.splitHomeIds()).size(), DOCUMENT_FILE));
+                settlement.resources().stream()
+                        .filter(performance -> performance.splitHomeIds() != null)
+                        .forEach(performance -> out.printf(
+                                "SPLIT HOMES, not in the figures of %s: %d homes have devices in several cells. %s lists them.%n",
+                                performance.resource().name(),
+                                requireNonNull(performance.splitHomeIds()).size(),
+                                DOCUMENT_FILE));
                 out.printf(
                         "The customers' result, version %d, has %s MWh for the whole event.%n",
                         settlement.customerResult().version(),

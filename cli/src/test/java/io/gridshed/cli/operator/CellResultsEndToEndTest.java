@@ -1,18 +1,11 @@
 package io.gridshed.cli.operator;
 
-import java.util.Map;
-import com.google.common.collect.Maps;
-
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.gridshed.simulator.fleet.population.Population;
-import io.gridshed.simulator.scenario.Scenario;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
 import io.gridshed.cli.common.ExitStatus;
@@ -25,7 +18,9 @@ import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.files.format.Mappers;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.runner.ScenarioSettings;
+import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +28,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,30 +51,44 @@ class CellResultsEndToEndTest {
     private Path directory;
     private InProcessCluster cluster;
     private JsonNode report;
-    private JsonNode version; private String premisesText; private String premisesHash;
+    private JsonNode version;
+    private String premisesText;
+    private String premisesHash;
 
     @BeforeAll
     void runEvent(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         Path scenarioFile =
                 Path.of(Resources.getResource(getClass(), "three-cells.yaml").toURI());
-        Scenario scenario = ScenarioFiles.readScenario(scenarioFile, ScenarioFiles.Overrides.NONE).scenario(); ClusterInitializer.initializeCluster(
+        Scenario scenario = ScenarioFiles.readScenario(scenarioFile, ScenarioFiles.Overrides.NONE)
+                .scenario();
+        ClusterInitializer.initializeCluster(
                 ClusterDirectory.locateCluster(directory.resolve("cluster")),
-                ScenarioSettings.createLocalConfig(scenario,
-                        /* basePort= */ 0));
+                ScenarioSettings.createLocalConfig(scenario, /* basePort= */ 0));
         cluster = new InProcessCluster(directory.resolve("cluster"), SystemTimeSource.INSTANCE);
         cluster.awaitRegions();
-        scatterDevices(new Population(scenario.getFleetDefinition())); runSuccessfully("scenario run", scenarioFile, "--output", directory.resolve("run"));
+        scatterDevices(new Population(scenario.getFleetDefinition()));
+        runSuccessfully("scenario run", scenarioFile, "--output", directory.resolve("run"));
         report = Mappers.JSON.readTree(directory.resolve("run/report.json").toFile());
         // The scenario ends on the premises source.
+        premisesHash = cluster.runForJson("results request E1 --source premises")
+                .at("/event/hash")
+                .asText();
         premisesText = runSuccessfully("results export E1 --output", directory.resolve("premises"));
-        premisesHash = cluster.runForJson("results show E1").findParents("event").getLast().at("/event/hash").asText();
-        version = cluster.runForJson("results request E1 --source devices"); }
+        version = cluster.runForJson("results request E1 --source devices");
+    }
 
     /** Enrolls some devices apart from their homes. They keep their cells when the scenario's import gives them their homes. */
     private void scatterDevices(Population population) throws IOException {
-        String rows = IntStream.range(0, 300).mapToObj(device -> "%s,%s,thermostat,1.6,s%d\n".formatted(Population.formatDeviceId(device), population.getRegion(device), device)).collect(Collectors.joining());
-        runSuccessfully("device import", Files.writeString(directory.resolve("scattered.csv"), "device_id,region,device_type,rated_kw,substation\n" + rows));
+        String rows = IntStream.range(0, 300)
+                .mapToObj(device -> "%s,%s,thermostat,1.6,s%d\n"
+                        .formatted(Population.formatDeviceId(device), population.getRegion(device), device))
+                .collect(Collectors.joining());
+        runSuccessfully(
+                "device import",
+                Files.writeString(
+                        directory.resolve("scattered.csv"),
+                        "device_id,region,device_type,rated_kw,substation\n" + rows));
     }
 
     @AfterAll
@@ -149,7 +161,9 @@ class CellResultsEndToEndTest {
             Path proof = Files.writeString(
                     directory.resolve("proof.json"), runSuccessfully("results proof E1 --json", deviceId));
 
-            assertThat(auditOffline(proof, version.at("/event/hash").asText())).startsWith("PASSED").contains("north/" + cell);
+            assertThat(auditOffline(proof, version.at("/event/hash").asText()))
+                    .startsWith("PASSED")
+                    .contains("north/" + cell);
         }
     }
 
@@ -207,13 +221,20 @@ class CellResultsEndToEndTest {
         assertThat(homeIds).isNotEmpty();
         assertThat(premisesText).contains("SPLIT HOMES");
         // A line has the home's whole measurement, which changes with the source for the other homes.
-    assertThat(Maps.difference(readMeasurements(directory.resolve("lines.csv")), readMeasurements(lines)).entriesDiffering().keySet()).isNotEmpty().doesNotContainAnyElementsOf(homeIds);
-assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith("PASSED");
+        assertThat(Maps.difference(readMeasurements(directory.resolve("lines.csv")), readMeasurements(lines))
+                        .entriesDiffering()
+                        .keySet())
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(homeIds);
+        assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith("PASSED");
         Files.delete(splitHomes);
-        assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith("FAILED").contains("split-homes.csv");
+        assertThat(auditOffline(directory.resolve("premises"), premisesHash))
+                .startsWith("FAILED")
+                .contains("split-homes.csv");
     }
 
-    @Test @Order(7)
+    @Test
+    @Order(7)
     void backsUpEveryCellOfARegion() {
         assertThat(runSuccessfully("backup create --site north", directory.resolve("backup")))
                 .contains(CELLS.toString());
@@ -322,13 +343,14 @@ assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith
     }
 
     private String auditOffline(Path path, String newestHash) {
-        return InProcessCluster.runOffline(
-                        "results audit",
-                        path,
-                        "--public-key",
-                        directory.resolve("cluster/secrets/results-public.pem"),
-                        "--newest-hash", newestHash)
-                .out();
+        Output output = InProcessCluster.runOffline(
+                "results audit",
+                path,
+                "--public-key",
+                directory.resolve("cluster/secrets/results-public.pem"),
+                "--newest-hash",
+                newestHash);
+        return output.out() + output.err();
     }
 
     private JsonNode runUntilAcknowledged(String command, Object... arguments) throws IOException {
@@ -348,7 +370,9 @@ assertThat(auditOffline(directory.resolve("premises"), premisesHash)).startsWith
     }
 
     private static Map<String, String> readMeasurements(Path lines) throws IOException {
-        return readRows(lines).filter(row -> row.get(4).equals("E1")).collect(Collectors.toMap(row -> row.get(2), row -> row.get(7)));
+        return readRows(lines)
+                .filter(row -> row.get(4).equals("E1"))
+                .collect(Collectors.toMap(row -> row.get(2), row -> row.get(7)));
     }
 
     private static long sumValues(JsonNode items, String name) {

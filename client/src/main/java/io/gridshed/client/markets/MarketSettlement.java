@@ -33,7 +33,8 @@ public record MarketSettlement(
             String membersHash,
             int deviceCount,
             Map<String, SummedLoad> regions,
-            List<Hour> hours, @Nullable List<String> splitHomeIds) {}
+            List<Hour> hours,
+            @Nullable List<String> splitHomeIds) {}
 
     /**
      * The part of one clock hour in which the event was in force.

@@ -27,7 +27,9 @@ final class EquipmentRequests extends RequestSource {
 
     /** Returns the identifiers of the new devices. */
     List<String> createEquipment(SimulatedConnectors connectors, String region) {
-        List<String> deviceIds = IntStream.range(0, context.parameters().hasConnectors() ? DEVICES_PER_REGION : 0).mapToObj(index -> region + "-charger-" + index).toList();
+        List<String> deviceIds = IntStream.range(0, context.parameters().hasConnectors() ? DEVICES_PER_REGION : 0)
+                .mapToObj(index -> region + "-charger-" + index)
+                .toList();
         for (String deviceId : deviceIds) {
             cluster.awaitPlacement(deviceId, region, cell -> {
                 equipment.add(new SimulatedEquipment(context, connectors, deviceId, cell));
@@ -37,7 +39,7 @@ final class EquipmentRequests extends RequestSource {
         return deviceIds;
     }
 
-void startRequests() {
+    void startRequests() {
         if (!equipment.isEmpty()) {
             long faultMicros = context.parameters().faultMicros();
             context.repeatDuringFaults(

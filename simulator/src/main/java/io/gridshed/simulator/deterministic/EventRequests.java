@@ -169,7 +169,14 @@ final class EventRequests extends RequestSource {
                         Promise.P3,
                         model.events.isPossibleEnd(event.eventId(), event.end(), context.getNowMicros()),
                         () -> "event_id=" + event.eventId() + " must not have end=" + event.end());
-        long cancelMicros = cluster.getCellMap().listNamedCells(event.sharesMw().keySet(), event.cellSharesMw().values().stream().flatMap(shares -> shares.keySet().stream()).toList()).stream()
+        long cancelMicros = cluster
+                .getCellMap()
+                .listNamedCells(
+                        event.sharesMw().keySet(),
+                        event.cellSharesMw().values().stream()
+                                .flatMap(shares -> shares.keySet().stream())
+                                .toList())
+                .stream()
                 .mapToLong(region -> model.events.findCancelMicros(event.eventId(), region))
                 .max()
                 .orElse(Operation.NEVER);
@@ -201,7 +208,8 @@ final class EventRequests extends RequestSource {
 
     /** Ends the events that still run, so that each gets a result. */
     void cancelRunningEvents() {
-        cluster.listCells().stream().flatMap(region -> cluster.getCellState(region).getEvents().stream())
+        cluster.listCells().stream()
+                .flatMap(region -> cluster.getCellState(region).getEvents().stream())
                 .filter(CellEvent::isOpen)
                 .map(CellEvent::getEventId)
                 .distinct()

@@ -89,8 +89,7 @@ final class OpenAdrRequests extends RequestSource {
                 operator.createRequestId(),
                 response -> {
                     if (response.isSuccessful()) {
-                        operation.recordResponse(
-                                context.getNowMicros(), Outcome.ACKNOWLEDGED, cluster.listCells());
+                        operation.recordResponse(context.getNowMicros(), Outcome.ACKNOWLEDGED, cluster.listCells());
                     }
                 });
     }

@@ -83,9 +83,13 @@ final class RegistryRequests extends RequestSource {
         String feeder = EventRequests.FEEDERS.get(rowIndex % EventRequests.FEEDERS.size());
         cluster.awaitPlacement(deviceId, region, cell -> {
             model.registry.addPlacement(deviceId, cell);
-            context.history().appendRow(HistoryTables.DEVICES, new DeviceRow(deviceId, region, feeder, type.name(), false, false, "", "", connector, "", cell));
+            context.history()
+                    .appendRow(
+                            HistoryTables.DEVICES,
+                            new DeviceRow(
+                                    deviceId, region, feeder, type.name(), false, false, "", "", connector, "", cell));
         });
-fixedColumns.put(
+        fixedColumns.put(
                 deviceId,
                 Map.of(
                         "device_id",
@@ -255,7 +259,11 @@ fixedColumns.put(
                     new DeviceCredentials(
                             home.deviceId,
                             HexFormat.of().parseHex(fields.get(1)),
-                            requireNonNull(cluster.getNodeLists().get(fields.getLast().isEmpty() ? fields.get(fields.size() - 2) : fields.getLast()))),
+                            requireNonNull(cluster.getNodeLists()
+                                    .get(
+                                            fields.getLast().isEmpty()
+                                                    ? fields.get(fields.size() - 2)
+                                                    : fields.getLast()))),
                     isNewUnit);
             busyHomes.remove(home);
         });
@@ -343,7 +351,8 @@ fixedColumns.put(
             int index = state.getDirectory().findDeviceIndex(home.deviceId);
             return index == DeviceIdTable.NOT_FOUND
                     ? Optional.empty()
-                    : Optional.of(cluster.getCellMap().getRegion(state.getDirectory().getRegion(index)));
+                    : Optional.of(
+                            cluster.getCellMap().getRegion(state.getDirectory().getRegion(index)));
         });
     }
 }

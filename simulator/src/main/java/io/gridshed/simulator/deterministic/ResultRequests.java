@@ -80,7 +80,10 @@ final class ResultRequests extends RequestSource {
         String site = chooseSite(0.5);
         if (site.equals(CENTER)) {
             fetchEventVersions(method, eventId);
-        } else { List<String> cells = cluster.getCellMap().listCells(site); fetchRegionalVersions(method, eventId, cells.size() == 1 ? site : random.chooseItem(cells)); }
+        } else {
+            List<String> cells = cluster.getCellMap().listCells(site);
+            fetchRegionalVersions(method, eventId, cells.size() == 1 ? site : random.chooseItem(cells));
+        }
     }
 
     /** Also reads each list, so that the model knows which versions a region has, even if it refuses the request. */
@@ -133,7 +136,8 @@ final class ResultRequests extends RequestSource {
         });
     }
 
-    private void fetchRegionalVersions(String method, String eventId, String cell) { String region = cluster.getCellMap().getRegion(cell);
+    private void fetchRegionalVersions(String method, String eventId, String cell) {
+        String region = cluster.getCellMap().getRegion(cell);
         long sentMicros = context.getNowMicros();
         context.observer()
                 .countCaseIf(
@@ -148,7 +152,8 @@ final class ResultRequests extends RequestSource {
                 region,
                 ApiCall.createCall(method, REGION_PATH)
                         .withParameter("event_id", eventId)
-                        .withParameter("region", region).withParameter("cell", cell),
+                        .withParameter("region", region)
+                        .withParameter("cell", cell),
                 ResultResponses.RegionalVersions.class,
                 response -> {
                     model.results.checkVersions(
@@ -170,7 +175,8 @@ final class ResultRequests extends RequestSource {
     private void fetchRows(String site, RegionalManifest manifest, long requestedMicros) {
         ApiCall call = ApiCall.createCall("GET", REGION_PATH + "/{version}/pages/{page}/evidence")
                 .withParameter("event_id", manifest.eventId())
-                .withParameter("region", manifest.region()).withParameter("cell", manifest.resolveCell())
+                .withParameter("region", manifest.region())
+                .withParameter("cell", manifest.resolveCell())
                 .withParameter("version", manifest.version())
                 .withParameter("page", 0);
         operator.fetchJson(

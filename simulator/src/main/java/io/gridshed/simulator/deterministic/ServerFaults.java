@@ -64,9 +64,13 @@ final class ServerFaults {
                     this::failZone);
         }
         if (context.parameters().hasSplitRegion()) {
-            context.repeatDuringFaults(random.nextLong(20 * EventQueue.SECOND), 3 * context.parameters().serverFaultGapMicros(), this::cutSplitRegion);
+            context.repeatDuringFaults(
+                    random.nextLong(20 * EventQueue.SECOND),
+                    3 * context.parameters().serverFaultGapMicros(),
+                    this::cutSplitRegion);
         }
-        context.repeatDuringFaults(0, 5 * EventQueue.SECOND, () -> saveDiskBackups(random.chooseItem(cluster.listServers())));
+        context.repeatDuringFaults(
+                0, 5 * EventQueue.SECOND, () -> saveDiskBackups(random.chooseItem(cluster.listServers())));
     }
 
     /** Prefers the leader of one of the site's logs. */
@@ -148,9 +152,23 @@ final class ServerFaults {
         List<String> cells = random.shuffleItems(cluster.getCellMap().listCells("north"));
         List<SimulatedServer<?>> region = cluster.getOperatorNodes("north");
         switch (random.nextInt(3)) {
-            case 0 -> blockLinks(region, cluster.listServers().stream().filter(server -> !region.contains(server)).toList(), 2 * context.getMaxOutageMicros());
-            case 1 -> blockLinks(cluster.getSite(cells.getFirst()), cluster.getSite(ClusterConfig.CENTER), 2 * context.getMaxOutageMicros());
-            default -> blockLinks(cluster.getSite(cells.getFirst()), cluster.getSite(cells.getLast()), context.getMaxOutageMicros());
+            case 0 ->
+                blockLinks(
+                        region,
+                        cluster.listServers().stream()
+                                .filter(server -> !region.contains(server))
+                                .toList(),
+                        2 * context.getMaxOutageMicros());
+            case 1 ->
+                blockLinks(
+                        cluster.getSite(cells.getFirst()),
+                        cluster.getSite(ClusterConfig.CENTER),
+                        2 * context.getMaxOutageMicros());
+            default ->
+                blockLinks(
+                        cluster.getSite(cells.getFirst()),
+                        cluster.getSite(cells.getLast()),
+                        context.getMaxOutageMicros());
         }
     }
 

@@ -1,11 +1,5 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.client.config.CellMap;
-import java.util.function.Consumer;
-import io.gridshed.registry.device.DeviceIdTable;
-import io.gridshed.simulator.deterministic.runtime.EventQueue;
-import java.util.Optional;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -16,16 +10,19 @@ import com.google.common.io.Closer;
 import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.cellstate.CellStateMachine;
 import io.gridshed.centerstate.CenterState;
+import io.gridshed.client.config.CellMap;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import io.gridshed.registry.device.DeviceIdTable;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedArchive;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.RpcEndpoint;
 import io.gridshed.simulator.deterministic.runtime.RpcNetwork;
@@ -43,6 +40,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -54,7 +53,7 @@ final class SimulatedCluster implements RpcNetwork {
 
     private static final long PLACEMENT_POLL_MICROS = 200 * EventQueue.MILLISECOND;
 
-private final SimulationContext context;
+    private final SimulationContext context;
     private final ClusterConfig config;
     private final ClusterSecrets secrets;
     private final Path root;
@@ -107,25 +106,40 @@ private final SimulationContext context;
         return config;
     }
 
-    List<String> listCells() { return context.parameters().listCellNames(); }
+    List<String> listCells() {
+        return context.parameters().listCellNames();
+    }
 
-    CellMap getCellMap() { return config.getCellMap(); }
+    CellMap getCellMap() {
+        return config.getCellMap();
+    }
 
     /** Returns the name under which {@link #getOperatorNodes} finds only the nodes of {@code cell}. */
-    String qualifyCell(String cell) { return getCellMap().getRegion(cell) + "/" + cell; }
+    String qualifyCell(String cell) {
+        return getCellMap().getRegion(cell) + "/" + cell;
+    }
 
     /** @param name the center, a region, or a {@linkplain #qualifyCell qualified cell} */
     List<SimulatedServer<?>> getOperatorNodes(String name) {
-        return config.resolveSites(List.of(name)).stream().flatMap(site -> getSite(site).stream()).toList();
+        return config.resolveSites(List.of(name)).stream()
+                .flatMap(site -> getSite(site).stream())
+                .toList();
     }
 
     /** Runs {@code listener} with the device's first cell, once the center has chosen it. */
     void awaitPlacement(String deviceId, String region, Consumer<String> listener) {
-        Optional<String> cell = !getCellMap().isSplit(region) ? Optional.of(region) : readCenterState(state -> {
-            int index = state.getDirectory().findDeviceIndex(deviceId);
-            return index == DeviceIdTable.NOT_FOUND ? Optional.empty() : state.getDirectory().getOwnershipPeriods(index).findOwner(0);
-        });
-        cell.ifPresentOrElse(listener, () -> context.queue().scheduleTask(PLACEMENT_POLL_MICROS, () -> awaitPlacement(deviceId, region, listener)));
+        Optional<String> cell = !getCellMap().isSplit(region)
+                ? Optional.of(region)
+                : readCenterState(state -> {
+                    int index = state.getDirectory().findDeviceIndex(deviceId);
+                    return index == DeviceIdTable.NOT_FOUND
+                            ? Optional.empty()
+                            : state.getDirectory().getOwnershipPeriods(index).findOwner(0);
+                });
+        cell.ifPresentOrElse(
+                listener,
+                () -> context.queue()
+                        .scheduleTask(PLACEMENT_POLL_MICROS, () -> awaitPlacement(deviceId, region, listener)));
     }
 
     SimulatedArchive getArchive() {

@@ -1,10 +1,9 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.client.config.CellConfig;
-import com.google.common.collect.Lists;
-
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
+import io.gridshed.client.config.CellConfig;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
@@ -27,7 +26,8 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** The configuration of a simulated cluster, and its secrets, all of which are 32 zero bytes. */
 final class SimulatedConfiguration {
     static final byte[] SECRET = new byte[32];
-    static final List<CellConfig> CELLS = List.of(new CellConfig("north", "north"), new CellConfig("south", "south"), new CellConfig("north-b", "north"));
+    static final List<CellConfig> CELLS = List.of(
+            new CellConfig("north", "north"), new CellConfig("south", "south"), new CellConfig("north-b", "north"));
 
     private static final List<Secret> DEVICE_SECRETS = List.of(new Secret(SECRET, Secret.Scope.ROOT));
     private static final int CENTER_NODE_COUNT = 3;
@@ -54,9 +54,17 @@ final class SimulatedConfiguration {
                         SimulationParameters.READING_INTERVAL_SECONDS,
                         SimulatedCluster.REGIONS.stream()
                                 .map(region -> new RegionConfig(region, ZoneOffset.UTC, List.of()))
-                                .toList(), parameters.listCells(), nodes, Map.of(), List.of(), /* topologyVersion= */ 0)
+                                .toList(),
+                        parameters.listCells(),
+                        nodes,
+                        Map.of(),
+                        List.of(),
+                        /* topologyVersion= */ 0)
                 .withZones(parameters.listZones())
-                .withConnectors(parameters.hasConnectors() ? SimulatedConnectors.createConfigs(parameters.listCellNames()) : List.of())
+                .withConnectors(
+                        parameters.hasConnectors()
+                                ? SimulatedConnectors.createConfigs(parameters.listCellNames())
+                                : List.of())
                 .withSettings(
                         "center",
                         parameters.answersPendingEarly()
@@ -84,7 +92,10 @@ final class SimulatedConfiguration {
     /** Returns the key of a device that is first enrolled in {@code cell}. */
     static byte[] deriveDeviceKey(String deviceId, String cell) {
         var deriver = new DeviceKeyDeriver(DEVICE_SECRETS);
-        return deriver.deriveKey(deviceId, deriver.getMinNewGeneration(Lists.transform(CELLS, CellConfig::name).indexOf(cell)));
+        return deriver.deriveKey(
+                deviceId,
+                deriver.getMinNewGeneration(
+                        Lists.transform(CELLS, CellConfig::name).indexOf(cell)));
     }
 
     static ClusterSecrets writeSecrets(Path directory) throws IOException {

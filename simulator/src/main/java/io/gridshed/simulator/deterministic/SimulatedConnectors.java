@@ -21,17 +21,18 @@ final class SimulatedConnectors {
     SimulatedConnectors(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
         for (ConnectorConfig connector : cluster.getConfig().connectors()) {
-            cluster.listCells().forEach(region -> processes.put(
-                    connector.name(),
-                    region,
-                    connector.listProcesses(region).stream()
-                            .map(process -> new SimulatedConnector(
-                                    context,
-                                    cluster,
-                                    connector.name(),
-                                    process,
-                                    () -> requireNonNull(processes.get(connector.name(), region))))
-                            .toList()));
+            cluster.listCells()
+                    .forEach(region -> processes.put(
+                            connector.name(),
+                            region,
+                            connector.listProcesses(region).stream()
+                                    .map(process -> new SimulatedConnector(
+                                            context,
+                                            cluster,
+                                            connector.name(),
+                                            process,
+                                            () -> requireNonNull(processes.get(connector.name(), region))))
+                                    .toList()));
         }
     }
 

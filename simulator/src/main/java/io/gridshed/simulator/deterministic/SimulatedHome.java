@@ -193,7 +193,10 @@ final class SimulatedHome extends HomeHardware {
     }
 
     static DeviceCredentials createCredentials(SimulatedCluster cluster, String deviceId, String cell) {
-        return new DeviceCredentials(deviceId, SimulatedConfiguration.deriveDeviceKey(deviceId, cell), requireNonNull(cluster.getNodeLists().get(cell)));
+        return new DeviceCredentials(
+                deviceId,
+                SimulatedConfiguration.deriveDeviceKey(deviceId, cell),
+                requireNonNull(cluster.getNodeLists().get(cell)));
     }
 
     /** Opts out, or in again. */

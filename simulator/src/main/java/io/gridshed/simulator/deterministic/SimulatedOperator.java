@@ -1,13 +1,9 @@
 package io.gridshed.simulator.deterministic;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.gridshed.simulator.deterministic.runtime.RunObserver;
-import com.google.common.base.Strings;
-
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.client.http.Problem;
@@ -19,12 +15,14 @@ import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
+import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,7 +88,7 @@ final class SimulatedOperator {
         private final CompletableFuture<OperationResponse> finalResponse = new CompletableFuture<>();
 
         /** For a request to a region: by cell, a sequence of its local actions that includes the request. */
-private final Map<String, Long> localActionSequences = new HashMap<>();
+        private final Map<String, Long> localActionSequences = new HashMap<>();
 
         /** Whether the site was lost, with its idempotency keys. The request must not be repeated then. */
         private boolean isAbandoned;
@@ -185,7 +183,8 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
         String description = idempotencyKey + " to " + site + ": " + call;
         openTasks.add(description);
         var response = new CompletableFuture<ApiResponse>();
-        NodeProgram program = context.random().chooseItem(cluster.getOperatorNodes(site)).getProgram();
+        NodeProgram program =
+                context.random().chooseItem(cluster.getOperatorNodes(site)).getProgram();
         SimulatedProcess server = program.getProcess();
         context.observer().writeTrace(() -> "The operator sends " + description);
         boolean isResponseLost = context.hasFaults() && context.random().drawBoolean(RESPONSE_LOSS_PROBABILITY);
@@ -234,7 +233,9 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
      * @param lossMicros what was acknowledged before this time must survive in any case
      */
     void abandonRequests(String site, long lossMicros, boolean isCenterLost) {
-        String region = cluster.getCellMap().getRegion(site); lossCounts.add(region); for (Change change : changes) {
+        String region = cluster.getCellMap().getRegion(site);
+        lossCounts.add(region);
+        for (Change change : changes) {
             if (change.isAbandoned || !change.operation.getSite().equals(region)) {
                 continue;
             }
@@ -243,7 +244,8 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
                     || (change.operation.isAtCenter()
                             ? (lossMicros == Operation.NEVER && isCancelInEffect(change))
                             : (!isCenterLost
-                                    && change.localActionSequences.getOrDefault(site, Long.MAX_VALUE) <= cluster.readCenterState(state -> state.getCells()
+                                    && change.localActionSequences.getOrDefault(site, Long.MAX_VALUE)
+                                            <= cluster.readCenterState(state -> state.getCells()
                                                     .getCell(site)
                                                     .getLocalActionSequence())));
             if (!isKept) {
@@ -267,7 +269,8 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
     private static boolean isCancelInEffect(Change change) {
         return change.description.action().equals(OperatorRecord.CANCEL_EVENT)
                 && change.records.stream()
-                        .anyMatch(record -> !record.effectiveRegions().isEmpty() || !record.effectiveCells().isEmpty());
+                        .anyMatch(record -> !record.effectiveRegions().isEmpty()
+                                || !record.effectiveCells().isEmpty());
     }
 
     private void scheduleStep(String description, long maxDelayMicros, Runnable step) {
@@ -303,7 +306,9 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
         long sentMicros = context.getNowMicros();
         sendOnce(change.operation.getSite(), change.call, change.idempotencyKey, response -> {
             // Another cell of the region may still pass on what a lost one has answered.
-            Problem problem = change.isAbandoned && !change.operation.isAtCenter() ? ApiResponse.TIMEOUT.problem() : response.problem();
+            Problem problem = change.isAbandoned && !change.operation.isAtCenter()
+                    ? ApiResponse.TIMEOUT.problem()
+                    : response.problem();
             finishAttempt(
                     change,
                     sentMicros,
@@ -335,10 +340,15 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
                 isPartialCancel ? Outcome.PENDING : response.outcome(),
                 response));
         context.history().appendRecord(HistoryFile.OPERATOR, change.records.getLast());
-        change.operation.recordResponse(context.getNowMicros(), response.outcome(), response.listEffectiveCells(cluster.getCellMap()));
+        change.operation.recordResponse(
+                context.getNowMicros(), response.outcome(), response.listEffectiveCells(cluster.getCellMap()));
         countCellCases(change, response);
         if (response.outcome() == Outcome.ACKNOWLEDGED && !change.operation.isAtCenter()) {
-            cluster.getCellMap().listCells(change.operation.getSite()).forEach(cell -> change.localActionSequences.merge(cell, cluster.getCellState(cell).getLastAuditSequence(), Math::min));}
+            cluster.getCellMap()
+                    .listCells(change.operation.getSite())
+                    .forEach(cell -> change.localActionSequences.merge(
+                            cell, cluster.getCellState(cell).getLastAuditSequence(), Math::min));
+        }
         context.observer()
                 .countCase(
                         switch (response.outcome()) {
@@ -358,9 +368,15 @@ private final Map<String, Long> localActionSequences = new HashMap<>();
 
     private void countCellCases(Change change, OperationResponse response) {
         RunObserver observer = context.observer();
-        observer.countCaseIf(!change.operation.isAtCenter() && response.effectiveCells().size() > 1, Coverage.LOCAL_CHANGE_IN_SEVERAL_CELLS);
-        observer.countCaseIf(Strings.nullToEmpty(response.detail()).contains("is in effect in cells="), Coverage.LOCAL_CHANGE_IN_SOME_CELLS);
-        observer.countCaseIf(!response.effectiveCells().isEmpty() && !response.refusedCells().isEmpty(), Coverage.EVENT_IN_SOME_CELLS);
+        observer.countCaseIf(
+                !change.operation.isAtCenter() && response.effectiveCells().size() > 1,
+                Coverage.LOCAL_CHANGE_IN_SEVERAL_CELLS);
+        observer.countCaseIf(
+                Strings.nullToEmpty(response.detail()).contains("is in effect in cells="),
+                Coverage.LOCAL_CHANGE_IN_SOME_CELLS);
+        observer.countCaseIf(
+                !response.effectiveCells().isEmpty() && !response.refusedCells().isEmpty(),
+                Coverage.EVENT_IN_SOME_CELLS);
     }
 
     private OperatorRecord createRecord(

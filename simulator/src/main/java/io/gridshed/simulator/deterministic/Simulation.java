@@ -1,7 +1,5 @@
 package io.gridshed.simulator.deterministic;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.jimfs.Configuration;
@@ -72,7 +70,8 @@ public final class Simulation {
                 new ReferenceModel(observer::checkModelCase));
         homeNetwork = new HomeNetwork(context);
         cluster = new SimulatedCluster(context, root, homeNetwork);
-        context.model().registry.setCellMap(cluster.getCellMap()); operator = new SimulatedOperator(context, cluster);
+        context.model().registry.setCellMap(cluster.getCellMap());
+        operator = new SimulatedOperator(context, cluster);
         connectors = new SimulatedConnectors(context, cluster);
     }
 
@@ -184,7 +183,7 @@ public final class Simulation {
             String deviceId = region + "-device-" + index;
 
             DeviceCredentials credentials = SimulatedHome.createCredentials(cluster, deviceId, region);
-homes.add(new SimulatedHome(
+            homes.add(new SimulatedHome(
                     context, cluster, homeNetwork, runtime, credentials, SimulatedHome.drawClock(random)));
             if (context.parameters().hasConnectors() && index % 2 == 0) {
                 homes.getLast().enableRelay(connectors);
@@ -192,7 +191,9 @@ homes.add(new SimulatedHome(
             SimulatedHome home = homes.getLast();
             home.bootDevice();
             cluster.awaitPlacement(deviceId, region, cell -> {
-                if (!cell.equals(region)) { home.enrollInCell(cell); }
+                if (!cell.equals(region)) {
+                    home.enrollInCell(cell);
+                }
             });
         }
         return homes;

@@ -1,8 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.client.config.CellConfig;
 import com.google.common.collect.Lists;
-
+import io.gridshed.client.config.CellConfig;
 import io.gridshed.dispatch.DispatchSettings;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
@@ -48,7 +47,8 @@ record SimulationParameters(
         boolean answersPendingEarly,
         boolean hasConnectors,
         boolean hasApprovals,
-        boolean hasRests, boolean hasSplitRegion) {
+        boolean hasRests,
+        boolean hasSplitRegion) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(long seed, SeededRandom random) {
@@ -78,7 +78,8 @@ record SimulationParameters(
                 random.drawBoolean(0.3),
                 seed % 8 == 3,
                 seed % 16 == 5,
-                seed % 7 == 5, seed % 3 == 1);
+                seed % 7 == 5,
+                seed % 3 == 1);
     }
 
     /** About half of the drawn targets exceed it. */
@@ -86,9 +87,13 @@ record SimulationParameters(
         return hasApprovals ? (long) (0.45 * deviceCount * HomeHardware.RATED_WATTS) : Long.MAX_VALUE;
     }
 
-    List<CellConfig> listCells() { return SimulatedConfiguration.CELLS.subList(0, hasSplitRegion ? 3 : 2); }
+    List<CellConfig> listCells() {
+        return SimulatedConfiguration.CELLS.subList(0, hasSplitRegion ? 3 : 2);
+    }
 
-    List<String> listCellNames() { return Lists.transform(listCells(), CellConfig::name); }
+    List<String> listCellNames() {
+        return Lists.transform(listCells(), CellConfig::name);
+    }
 
     /** A cell of six voters has three zones, and the center then has a node in each. */
     List<String> listZones() {

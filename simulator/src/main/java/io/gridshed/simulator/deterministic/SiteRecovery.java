@@ -68,7 +68,11 @@ final class SiteRecovery extends RequestSource {
     void loseSites() {
         String site = chooseCellOrCenter(0.6);
         isEnrolled |= SimulatedCluster.REGIONS.stream()
-                .allMatch(region -> cluster.getCellMap().listCells(region).stream().mapToInt(cell -> cluster.getCellState(cell).getRegistry().getDeviceCount()).sum() >= homes.size() / 2);
+                .allMatch(region -> cluster.getCellMap().listCells(region).stream()
+                                .mapToInt(cell ->
+                                        cluster.getCellState(cell).getRegistry().getDeviceCount())
+                                .sum()
+                        >= homes.size() / 2);
         if (!lostSites.isEmpty() || !isEnrolled) {
             return;
         }
@@ -85,7 +89,9 @@ final class SiteRecovery extends RequestSource {
         context.queue().scheduleTask(MIN_OUTAGE_MICROS, () -> restoreSites(site));
     }
 
-    private String chooseCellOrCenter(double cellProbability) { return random.drawBoolean(cellProbability) ? random.chooseItem(cluster.listCells()) : CENTER; }
+    private String chooseCellOrCenter(double cellProbability) {
+        return random.drawBoolean(cellProbability) ? random.chooseItem(cluster.listCells()) : CENTER;
+    }
 
     private void restoreSites(String site) {
         Map<String, CellStateMachine> cells = new TreeMap<>();
@@ -99,7 +105,8 @@ final class SiteRecovery extends RequestSource {
                     site.equals(CENTER) ? Operation.NEVER : findUnarchivedMicros(CENTER, LogKind.CENTER),
                     /* isCenterLost= */ true);
             registry.forgetPendingImports();
-            fenceCenter(cluster.listCells().stream()
+            fenceCenter(
+                    cluster.listCells().stream()
                             .filter(region -> !region.equals(site))
                             .toList(),
                     cells);
@@ -111,7 +118,8 @@ final class SiteRecovery extends RequestSource {
             restoreCenter(cells);
             return;
         }
-        operator.fetchJson(cluster.qualifyCell(remainingRegions.getFirst()),
+        operator.fetchJson(
+                cluster.qualifyCell(remainingRegions.getFirst()),
                 ApiCall.createCall("POST", CenterFence.PATH)
                         .withJson(new CenterFence(context.getNow().toEpochMilli(), /* centerRetired= */ true)),
                 CenterFence.class,
@@ -120,7 +128,8 @@ final class SiteRecovery extends RequestSource {
 
     /** @param cells the states of the lost regions, and of the others that have answered so far */
     private void restoreCenter(Map<String, CellStateMachine> cells) {
-        if (cells.size() < cluster.listCells().size()) { cluster.listCells().stream()
+        if (cells.size() < cluster.listCells().size()) {
+            cluster.listCells().stream()
                     .filter(region -> !cells.containsKey(region))
                     .forEach(region -> readCell(region, state -> cells.put(region, state)));
             operator.retryLater("restore of the center", () -> restoreCenter(cells));
@@ -261,7 +270,10 @@ final class SiteRecovery extends RequestSource {
 
     private void finishRecovery(String site, Coverage situation) {
         context.observer().writeTrace(() -> "site=" + site + " is recovered");
-        context.observer().countCase(situation); context.observer().countCaseIf(cluster.getCellMap().findVisibleName(site) != null, Coverage.ONE_OF_SEVERAL_CELLS_REPLACED);
+        context.observer().countCase(situation);
+        context.observer()
+                .countCaseIf(
+                        cluster.getCellMap().findVisibleName(site) != null, Coverage.ONE_OF_SEVERAL_CELLS_REPLACED);
         cluster.getSite(site).forEach(SimulatedServer::finishRebuild);
         operator.getOpenTasks().remove(site);
         lostSites.remove(site);

@@ -1,13 +1,11 @@
 package io.gridshed.simulator.deterministic.model;
 
-import java.util.Collection;
-import com.google.common.collect.Maps;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -16,6 +14,7 @@ import io.gridshed.proto.cell.EventSpec;
 import io.gridshed.proto.cell.EventStep;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,12 +79,18 @@ public final class EventModel {
      * further cells are then unknown, so the result is a lower bound.
      */
     public long computeCommandedWatts(String region, EventSpec spec, long timeMillis) {
-        Collection<CancelRamp> ramps = Maps.filterKeys(localCancels, event -> event.eventId.equals(spec.getEventId()) && !event.region.equals(region)).values();
-        long rampWatts = ramps.stream().mapToLong(ramp -> timeMillis < ramp.endMillis ? ramp.watts : 0).sum();
-        return ramps.isEmpty() ? spec.getTotalTargetWatts() : Math.max(spec.getTargetWatts(), computeShareWatts(spec, timeMillis) + rampWatts);
+        Collection<CancelRamp> ramps = Maps.filterKeys(
+                        localCancels, event -> event.eventId.equals(spec.getEventId()) && !event.region.equals(region))
+                .values();
+        long rampWatts = ramps.stream()
+                .mapToLong(ramp -> timeMillis < ramp.endMillis ? ramp.watts : 0)
+                .sum();
+        return ramps.isEmpty()
+                ? spec.getTotalTargetWatts()
+                : Math.max(spec.getTargetWatts(), computeShareWatts(spec, timeMillis) + rampWatts);
     }
 
-/** Returns the region's part of the step that is in force at {@code timeMillis}. */
+    /** Returns the region's part of the step that is in force at {@code timeMillis}. */
     private static long computeShareWatts(EventSpec spec, long timeMillis) {
         if (spec.getIsCancelled()
                 || spec.getIsOutOfScope()

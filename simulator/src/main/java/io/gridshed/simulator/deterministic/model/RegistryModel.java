@@ -1,12 +1,11 @@
 package io.gridshed.simulator.deterministic.model;
 
 import io.gridshed.client.config.CellMap;
-import java.util.function.Function;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The devices' attributes: a change replaces the columns that it names, and keeps the others. */
@@ -21,15 +20,23 @@ public final class RegistryModel {
     private final Map<String, String> firstCellsByDeviceId = new HashMap<>();
     private Function<String, List<String>> listCells = List::of;
 
-    public void setCellMap(CellMap cellMap) { listCells = region -> region.isEmpty() ? List.of() : cellMap.listCells(region); }
+    public void setCellMap(CellMap cellMap) {
+        listCells = region -> region.isEmpty() ? List.of() : cellMap.listCells(region);
+    }
 
-    public void addPlacement(String deviceId, String cell) { firstCellsByDeviceId.put(deviceId, cell); }
+    public void addPlacement(String deviceId, String cell) {
+        firstCellsByDeviceId.put(deviceId, cell);
+    }
 
     /** Returns every cell that may have owned the device. Only a move or a removal lets it leave its first. */
     Set<String> findCells(String deviceId) {
         Set<String> regions = findRegions(deviceId);
         String firstCell = firstCellsByDeviceId.get(deviceId);
-        return regions.size() == 1 && firstCell != null ? Set.of(firstCell) : regions.stream().flatMap(region -> listCells.apply(region).stream()).collect(Collectors.toSet());
+        return regions.size() == 1 && firstCell != null
+                ? Set.of(firstCell)
+                : regions.stream()
+                        .flatMap(region -> listCells.apply(region).stream())
+                        .collect(Collectors.toSet());
     }
 
     public void addWrite(Operation operation, String deviceId, String column, String value) {
