@@ -31,3 +31,16 @@ A line above the header still passes for a title if its home is not enrolled, ha
 ## Tests
 
 `RearrangedListTest` shuffles, sorts, pads and quotes 5,000 lists. It failed before the fix, as did `ProtectiveImportTest.refusesALineThatMayHideAHome` and `refusesADeviceFileWithARowAboveItsHeader`.
+
+## An independent test of the fix
+
+Of 32 lists and device files on a real cluster, five were acknowledged and left an enrolled home or device unprotected, and one ordinary list was refused.
+
+| File | Fix |
+|---|---|
+| A device in the home column | Refused unless it is a number. It had only the warning for a home that is not enrolled |
+| The reason `oxygen also at H-5` | Each word of a reason that has a digit is looked up |
+| `--device-file` with a second column of devices, in two forms, or with stray quotes | The CLI has `AmbiguousRowCheck` too. It has no registry, so it refuses a value that differs from the row's identifier only in digits, and a column such as `Device ID 2` |
+| A date alone above the header was refused | It is a title if no row has that format |
+
+`--device-file` still ignores a number in a further column with an unrelated name. `HomesEndToEndTest.refusesAFileOfDevicesThatHidesOne`, `ProtectiveImportTest.acceptsADateAboveTheHeader` and three cases of `refusesALineThatMayHideAHome` failed without these fixes.

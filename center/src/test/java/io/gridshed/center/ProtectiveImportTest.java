@@ -113,6 +113,9 @@ class ProtectiveImportTest {
                 "Home ID,Reason,,\nh708,a,h709,b\n",
                 "Home ID,Reason,Neighbor\nh708,a,H1\n",
                 "Home ID,Reason\nh708,oxygen; d1\n",
+                "Home ID,Reason\nh708,oxygen also at h1.\n",
+                "Home ID,Reason\nd1,oxygen\n",
+                "Device ID,Reason\nh1,oxygen\n",
                 "Home ID,Reason\nh708 & h1,oxygen\n",
                 "Medical list\nh709,dialysis\nHome ID,Reason\nh708,oxygen\n",
                 "Medical list\nAlso:,h1\nHome ID,Reason\nh708,oxygen\n"
@@ -196,6 +199,14 @@ class ProtectiveImportTest {
         assertThat(importExemptions(services, "home_id,Name,Phone,until,Notes\nh1," + values + "\n")
                         .outcome())
                 .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1/9/2027", "2027-01-09 08:15", "09.01.2027,", "9-Jan-27"})
+    void acceptsADateAboveTheHeader(String title) throws IOException {
+        assertThat(importExemptions(services, title + "\nHome ID,Reason\nh1,oxygen\n")
+                        .newCount())
+                .isOne();
     }
 
     @Test

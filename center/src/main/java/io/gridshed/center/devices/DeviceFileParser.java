@@ -212,6 +212,7 @@ public final class DeviceFileParser {
             rows.newHomeIds.addId(device.getHomeId(), reader.getLineNumber());
             rows.newSubstations.addId(device.getSubstation(), reader.getLineNumber());
             rows.newFeeders.addId(device.getFeeder(), reader.getLineNumber());
+            rows.newVendorGroups.addId(device.getVendorGroup(), reader.getLineNumber());
             addNewDevice(regionName, device);
         } else if (currentRegion.equals(regionName)) {
             boolean isUnchanged = device.equals(enrolled);
@@ -267,7 +268,13 @@ public final class DeviceFileParser {
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
         metering.parseInto(device);
+        String enrolledGroup = device.getVendorGroup();
         connectors.parseInto(device);
+        if (device.getVendorGroup().equals(enrolledGroup)) {
+            rows.newVendorGroups.addUnchangedId(enrolledGroup);
+        } else {
+            rows.newVendorGroups.addId(device.getVendorGroup(), reader.getLineNumber());
+        }
         device.setExactIdMask(device.getExactIdMask()
                 | (deviceIdRule.isExact(device.getDeviceId()) ? DeviceTable.EXACT_DEVICE_ID : 0)
                 | (homeIdRule.isExact(device.getHomeId()) ? DeviceTable.EXACT_HOME_ID : 0));

@@ -28,6 +28,7 @@ final class DeviceIdentifierCheck {
     private final SpellingCheck homeIds;
     private final SpellingCheck substations;
     private final SpellingCheck feeders;
+    private final SpellingCheck vendorGroups;
 
     DeviceIdentifierCheck(CsvReader reader, DeviceDirectory directory) {
         this.reader = reader;
@@ -36,6 +37,7 @@ final class DeviceIdentifierCheck {
         homeIds = new SpellingCheck(reader, IdentifierColumn.HOME_ID);
         substations = new SpellingCheck(reader, IdentifierColumn.SUBSTATION);
         feeders = new SpellingCheck(reader, IdentifierColumn.FEEDER);
+        vendorGroups = new SpellingCheck(reader, IdentifierColumn.VENDOR_GROUP);
     }
 
     /**
@@ -51,6 +53,7 @@ final class DeviceIdentifierCheck {
                 () -> homeIds.addIds(rows.newHomeIds, /* isUnique= */ false, Integer.MAX_VALUE),
                 () -> substations.addIds(rows.newSubstations, /* isUnique= */ false, MAX_LABEL_COUNT),
                 () -> feeders.addIds(rows.newFeeders, /* isUnique= */ false, MAX_LABEL_COUNT),
+                () -> vendorGroups.addIds(rows.newVendorGroups, /* isUnique= */ false, Integer.MAX_VALUE),
                 () -> {
                     otherTask.run();
                     return Optional.empty();
@@ -75,13 +78,13 @@ final class DeviceIdentifierCheck {
             homeIds.checkRestriction(restriction);
             deviceIds.checkRestriction(restriction);
         });
-        List<SpellingCheck> checks = List.of(deviceIds, homeIds, substations, feeders);
+        List<SpellingCheck> checks = List.of(deviceIds, homeIds, substations, feeders, vendorGroups);
         checks.forEach(check -> check.checkDirectory(directory, /* includesRemoved= */ false));
         return checks.stream().map(SpellingCheck::createConcurrentCheck).toList();
     }
 
     long getHeapBytes() {
-        return Stream.of(deviceIds, homeIds, substations, feeders)
+        return Stream.of(deviceIds, homeIds, substations, feeders, vendorGroups)
                 .mapToLong(SpellingCheck::getHeapBytes)
                 .sum();
     }

@@ -62,6 +62,7 @@ final class DeviceRows {
     final SpellingCheck.Batch newHomeIds;
     final SpellingCheck.Batch newSubstations;
     final SpellingCheck.Batch newFeeders;
+    final SpellingCheck.Batch newVendorGroups;
     long lastLineNumber;
 
     /** The defect of the row that follows these. */
@@ -73,6 +74,7 @@ final class DeviceRows {
         newHomeIds = new SpellingCheck.Batch(mapping.getIdentifierRule("home_id"));
         newSubstations = new SpellingCheck.Batch(mapping.getIdentifierRule("substation"));
         newFeeders = new SpellingCheck.Batch(mapping.getIdentifierRule("feeder"));
+        newVendorGroups = new SpellingCheck.Batch(mapping.getIdentifierRule("vendor_group"));
     }
 
     void addRow(String cell, DeviceRecord device, Change change) {

@@ -4,8 +4,10 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.imports.FileUpload;
+import io.gridshed.center.imports.SpellingCheck;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.requests.RequestRunner;
+import io.gridshed.centerstate.CenterState;
 import io.gridshed.centerstate.VendorGroupTable;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.http.Page;
@@ -18,6 +20,7 @@ import io.gridshed.proto.cell.VendorGroup;
 import io.gridshed.proto.center.Decision;
 import io.gridshed.proto.center.VendorGroupLists;
 import io.gridshed.registry.device.ExpiryEnforcer;
+import io.gridshed.registry.device.IdentifierColumn;
 import io.gridshed.registry.device.VendorGroups;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
@@ -109,6 +112,7 @@ public record VendorGroupService(NodeContext context, CenterSettings settings, C
         Column deviceIds = reader.getColumn("device_id");
         Column connectorNames = reader.getColumn("connector");
         Column groupNames = reader.getColumn("vendor_group");
+        var groupSpellings = new SpellingCheck(reader, IdentifierColumn.VENDOR_GROUP);
         for (int rowCount = 0; reader.nextRow(); rowCount++) {
             if (rowCount == MAX_ROW_COUNT) {
                 throw reader.createError(
@@ -118,6 +122,7 @@ public record VendorGroupService(NodeContext context, CenterSettings settings, C
             String deviceId = DeviceFileParser.checkIdentifier(deviceIds, deviceIds.getText());
             // A vendor's export also has the devices that it commands singly.
             if (!groupNames.isEmpty()) {
+                groupSpellings.addId(DeviceFileParser.readName(groupNames));
                 idsByGroup
                         .computeIfAbsent(
                                 VendorGroups.createGroup(connector, DeviceFileParser.readName(groupNames)),
@@ -125,6 +130,8 @@ public record VendorGroupService(NodeContext context, CenterSettings settings, C
                         .add(deviceId);
             }
         }
+        groupSpellings.checkDirectory(
+                replica.readCurrentState(CenterState::getDirectory), /* includesRemoved= */ false);
         VendorGroupLists.Builder builder = VendorGroupLists.newBuilder();
         idsByGroup.forEach(
                 (group, ids) -> builder.addGroupsBuilder().setGroup(group).addAllDeviceIds(ids));

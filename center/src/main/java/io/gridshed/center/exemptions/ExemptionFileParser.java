@@ -8,6 +8,7 @@ import io.gridshed.center.imports.SpellingCheck;
 import io.gridshed.centerstate.DeviceDirectory;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.files.csv.AmbiguousRowCheck;
 import io.gridshed.files.csv.Column;
 import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.csv.DateFormat;

@@ -13,6 +13,8 @@ import io.gridshed.files.csv.ValueFormats;
 import io.gridshed.files.format.InvalidInputException;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,10 +25,14 @@ final class SkippedIdentifierCheck {
     private static final Splitter WORD_SPLITTER =
             Splitter.on(CharMatcher.anyOf("/&+()").or(CharMatcher.whitespace())).omitEmptyStrings();
 
+    private static final Pattern IDENTIFIER_WORD = Pattern.compile("\\w++(?:[-.:]\\w++)*+");
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+
     private final CsvReader reader;
     private final DeviceDirectory directory;
     private final Column deviceIds;
     private final Column homeIds;
+    private final List<Column> reasons;
     private final List<Column> otherColumns;
 
     SkippedIdentifierCheck(
@@ -35,6 +41,7 @@ final class SkippedIdentifierCheck {
         this.directory = directory;
         this.deviceIds = deviceIds;
         this.homeIds = homeIds;
+        this.reasons = reasons;
         otherColumns = Stream.concat(reasons.stream(), reader.listUndeclaredColumns().stream())
                 .toList();
     }
@@ -55,8 +62,10 @@ final class SkippedIdentifierCheck {
     void checkRow() {
         checkSingleIdentifier(deviceIds);
         checkSingleIdentifier(homeIds);
+        checkKind(deviceIds, findHomeDevices(deviceIds.getRawText()), "home");
+        checkKind(homeIds, findNamedDevices(homeIds.getRawText()), "device");
         for (Column column : otherColumns) {
-            for (String item : ITEM_SPLITTER.split(column.getRawText())) {
+            for (String item : listItems(column)) {
                 if (mayBeIdentifier(item, column) && isEnrolled(item) && !isCoveredByRow(item)) {
                     throw column.createError(
                             "names the enrolled home or device '%s', which this row does not exempt. Give it a row of its own, and remove it here. If the column has no such identifiers, pass --mapping with %s"
@@ -76,6 +85,38 @@ final class SkippedIdentifierCheck {
         return isNumber(value)
                 ? directory.hasEnrolledDevice(ids, ids)
                 : directory.hasEnrolledDevice(directory.listHomeSpellings(ids), directory.listDeviceSpellings(ids));
+    }
+
+    /** A reason is a sentence, so each of its words counts that has a digit and is no number. */
+    private List<String> listItems(Column column) {
+        String text = column.getRawText();
+        return Stream.concat(
+                        ITEM_SPLITTER.splitToStream(text),
+                        reasons.contains(column)
+                                ? IDENTIFIER_WORD
+                                        .matcher(text)
+                                        .results()
+                                        .map(MatchResult::group)
+                                        .filter(word -> !isNumber(word) && DIGIT.matchesAnyOf(word))
+                                : Stream.empty())
+                .toList();
+    }
+
+    /** Homes and devices can both be numbered from 1, so a number proves nothing. */
+    private void checkKind(Column column, RoaringBitmap otherKindDevices, String otherKind) {
+        if (!otherKindDevices.isEmpty()
+                && !isNumber(column.getRawText())
+                && reader.getMapping().getIdentifierRule(column.getMeaning()).pattern() == null
+                && !RoaringBitmap.or(findNamedDevices(deviceIds.getRawText()), findHomeDevices(homeIds.getRawText()))
+                        .contains(otherKindDevices)
+                && (column.equals(homeIds)
+                                ? findHomeDevices(column.getRawText())
+                                : findNamedDevices(column.getRawText()))
+                        .isEmpty()) {
+            throw column.createError(
+                    "is enrolled only as a %s, which this row does not exempt. Move it to a column %<s_id, or give the mapping a pattern for this column"
+                            .formatted(otherKind));
+        }
     }
 
     private void checkSingleIdentifier(Column column) {
@@ -108,9 +149,18 @@ final class SkippedIdentifierCheck {
     }
 
     private RoaringBitmap findDevices(String value) {
-        List<String> ids = value.isEmpty() ? List.of() : List.of(value);
-        return RoaringBitmap.or(
-                directory.findHomeDevices(directory.listHomeSpellings(ids)),
-                directory.findDevices(directory.listDeviceSpellings(ids)));
+        return RoaringBitmap.or(findHomeDevices(value), findNamedDevices(value));
+    }
+
+    private RoaringBitmap findHomeDevices(String value) {
+        return value.isEmpty()
+                ? new RoaringBitmap()
+                : directory.findHomeDevices(directory.listHomeSpellings(List.of(value)));
+    }
+
+    private RoaringBitmap findNamedDevices(String value) {
+        return value.isEmpty()
+                ? new RoaringBitmap()
+                : directory.findDevices(directory.listDeviceSpellings(List.of(value)));
     }
 }

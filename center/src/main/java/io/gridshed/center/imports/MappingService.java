@@ -26,8 +26,8 @@ public record MappingService(CenterReplica replica) {
     /** A null {@code mapping} removes the name. */
     public OperationResponse putMapping(Caller caller, String name, @Nullable ColumnMapping mapping) {
         Checks.checkName("name", name);
-        if (mapping != null && mapping.exactQuotes()) {
-            replica.requireVersion7("Saving a mapping with exact_quotes");
+        if (mapping != null && (mapping.exactQuotes() || mapping.identifiers().containsKey("vendor_group"))) {
+            replica.requireVersion7("Saving a mapping with exact_quotes or a rule for vendor_group");
         }
         String json = mapping == null ? "" : Mappers.JSON.valueToTree(mapping).toString();
         Checks.checkInput(json.length() <= 65_536, "A mapping may have at most 65536 characters of JSON");

@@ -1,14 +1,20 @@
 package io.gridshed.cli.device;
 
+import com.google.common.base.CharMatcher;
 import io.gridshed.cli.common.FileOptions;
 import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.files.csv.AmbiguousRowCheck;
 import io.gridshed.files.csv.Column;
+import io.gridshed.files.csv.ColumnMapping;
 import io.gridshed.files.csv.CsvReader;
+import io.gridshed.files.csv.KnownColumns;
+import io.gridshed.files.csv.ValueFormats;
 import io.gridshed.files.format.Checks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +28,7 @@ import picocli.CommandLine.Parameters;
 /** The devices that a command acts on, as a picocli mixin. */
 final class DeviceSelection {
     private static final List<String> LIST_COLUMNS = List.of("home_id or device_id");
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
     @Mixin
     FileOptions options = new FileOptions();
@@ -64,6 +71,11 @@ final class DeviceSelection {
             if (kind == ExemptionKind.EXEMPTION) {
                 reader.checkSimilarNames();
             }
+            boolean hasReasonOrEnd = hasReasonOrEnd(reader);
+            List<Column> idColumns = List.of(deviceId, homeId);
+            List<Column> otherColumns = reader.listUndeclaredColumns();
+            var ambiguousRows =
+                    new AmbiguousRowCheck(reader, idColumns, reader.getColumn("until"), List.of(), _ -> false);
             Set<String> fileDeviceIds = new LinkedHashSet<>();
             Set<String> fileHomeIds = new LinkedHashSet<>();
             while (reader.nextRow()) {
@@ -71,6 +83,8 @@ final class DeviceSelection {
                     throw reader.createError(
                             "the row has neither a home_id nor a device_id; add one, or remove the row");
                 }
+                otherColumns.forEach(column -> checkOtherColumn(column, idColumns));
+                ambiguousRows.addRow();
                 if (!deviceId.isEmpty()) {
                     fileDeviceIds.add(deviceId.getText());
                 }
@@ -84,12 +98,36 @@ final class DeviceSelection {
             }
             Checks.checkInput(
                     fileDeviceIds.size() + fileHomeIds.size() > 0, file + ": no home or device follows the header");
-            if (hasReasonOrEnd(reader)) {
+            ambiguousRows.checkRows(_ -> Optional.of(Instant.MAX), Instant.EPOCH);
+            if (hasReasonOrEnd) {
                 err.println(file + ": the reasons and ends of the rows are ignored; --reason and --until apply to all");
             }
             FileOptions.describeIgnoredColumns(reader).ifPresent(err::println);
             allDeviceIds.addAll(fileDeviceIds);
             homeIds.addAll(fileHomeIds);
+        }
+    }
+
+    /** The CLI has no registry, so it knows a further identifier by its column's name, or as one that differs only in its digits. */
+    private static void checkOtherColumn(Column column, List<Column> idColumns) {
+        String value = column.getRawText();
+        if (value.isEmpty()
+                || idColumns.stream().anyMatch(ids -> ids.getRawText().equals(value))) {
+            return;
+        }
+        for (Column ids : idColumns) {
+            boolean isNumberedCopy = ids.isPresent()
+                    && DIGITS.trimTrailingFrom(KnownColumns.removeFlagAffixes(column.getName()))
+                            .equals(KnownColumns.removeFlagAffixes(ids.getMeaning()));
+            if (isNumberedCopy
+                    || (!ValueFormats.isNumber(value)
+                            && DIGITS.collapseFrom(value, '9').equals(DIGITS.collapseFrom(ids.getRawText(), '9')))) {
+                throw column.createError(
+                        "may be another %s, which this row does not cover. Give it a row of its own. If the column has no such identifiers, pass --mapping with %s"
+                                .formatted(
+                                        ids.getMeaning(),
+                                        ColumnMapping.formatColumn(column.getName(), ColumnMapping.IGNORE)));
+            }
         }
     }
 

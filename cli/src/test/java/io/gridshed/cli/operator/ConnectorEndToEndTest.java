@@ -145,6 +145,21 @@ class ConnectorEndToEndTest {
     }
 
     @Test
+    void refusesASecondSpellingOfAGroup() throws IOException {
+        String header = "device_id,region,device_type,rated_kw,connector,vendor_group\n";
+        Path file = workDirectory.resolve("spelling.csv");
+        cluster.runForJson("device import", Files.writeString(file, header + "elm-1,north,battery,5,other,Elm-1\n"));
+
+        Files.writeString(file, header + "elm-2,north,battery,5,other,ELM 1\n");
+
+        String expectedMessage = "line 2: vendor_group='ELM 1' is spelled 'Elm-1' in the registry";
+        assertThat(List.of(
+                        cluster.runCli("device import", file).err(),
+                        cluster.runCli("vendor-group import", file).err()))
+                .allSatisfy(message -> assertThat(message).contains(expectedMessage));
+    }
+
+    @Test
     void refusesInvalidConnectors() throws IOException {
         assertThat(cluster.runCli("device import", writeDeviceFile("typo,north,battery,5,acne"))
                         .err())

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Homes, medical lists, their confidentiality and local times, on a real center and regions in Chicago's time zone. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -192,6 +193,19 @@ class HomesEndToEndTest {
                 "device exempt --device-file",
                 "device_id,%s\nacct%d,7%<d\n".formatted(column, number),
                 "{columns: {\"" + column + "\": home_id}}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exempt --reason oxygen", "opt-out"})
+    void refusesAFileOfDevicesThatHidesOne(String command) throws IOException {
+        enrollDevices("W-10,north,thermostat,3,h70\nW-11,north,battery,5,h71\nW-12,north,battery,5,h72");
+        String arguments = "device " + command + " --device-file";
+
+        assertRefused(arguments, "device_id,Other\nW-10,W-11\n", "line 2: Other='W-11' may be");
+        assertRefused(arguments, "Device ID,Device ID 2\nW-10,7f3a\n", "line 2: Device ID 2='7f3a' may be");
+        assertRefused(
+                arguments, "Name,device_id,Make\n\"Doe,W-11\",W-10,\nRoe,W-12,Acme\n", "line 2: the row is ambiguous");
+        cluster.runForJson(arguments, writeFile("Name,device_id,Serial,Label\n\"Doe, Jo\",W-10,SN-11,W-10\n"));
     }
 
     @Test

@@ -91,7 +91,7 @@ public record ColumnMapping(
         checkMeanings(
                 "identifiers",
                 identifiers.keySet(),
-                List.of("device_id", "home_id", "substation", "feeder", "meter_id", "account_id"));
+                List.of("device_id", "home_id", "substation", "feeder", "vendor_group", "meter_id", "account_id"));
         Stream.of(columns, values, units).forEach(byName -> checkDistinct(byName.keySet(), CsvHeader::toKey));
         values.values().forEach(byValue -> checkDistinct(byValue.keySet(), Ascii::toLowerCase));
     }

@@ -19,6 +19,10 @@ final class TitleLines {
 
     private static final Pattern WORD = Pattern.compile("\\p{L}{3}");
 
+    /** Stricter than {@link ValueFormats#isDate}, which an account number such as 12-345-678 also passes. */
+    private static final Pattern REPORT_DATE = Pattern.compile(
+            "(20\\d\\d-\\d\\d-\\d\\d|\\d\\d?[/.]\\d\\d?[/.](20)?\\d\\d|\\d\\d?-\\p{L}{3}-(20)?\\d\\d)([ T]\\d\\d?:.*)?");
+
     private final CsvHeader header;
 
     /** Each line split at every separator, and each record as quoted. A title may have an unpaired quote, and a row several lines. */
@@ -58,6 +62,10 @@ final class TitleLines {
         List<Integer> dataIndexes = requiredIndexes.size() < MIN_DECISIVE_COLUMN_COUNT
                 ? keyIndexes
                 : requiredIndexes.stream().flatMap(List::stream).toList();
+        boolean isListedById = keyIndexes.contains(0)
+                && dataIndexes.size() == 1
+                && !keyFormats.isEmpty()
+                && keyFormats.stream().noneMatch(ValueFormats::isDate);
         for (CsvRecord record : records) {
             boolean isComplete = requiredIndexes.stream()
                     .allMatch(indexes -> indexes.stream()
@@ -65,7 +73,10 @@ final class TitleLines {
             boolean hasListedFormat = keyIndexes.stream()
                     .map(record::getCell)
                     .anyMatch(key -> !key.isEmpty() && keyFormats.contains(ValueFormats.computeFormat(key)));
+            boolean isDated =
+                    isListedById && REPORT_DATE.matcher(record.getCell(0)).matches();
             boolean hasData = !record.getCell(0).endsWith(":")
+                    && !isDated
                     && Lists.transform(dataIndexes, record::getCell).stream().anyMatch(TitleLines::isData);
             if (isComplete && (hasListedFormat || hasData)) {
                 throw createError(sourceName, record.lineNumber());

@@ -1,12 +1,19 @@
 package io.gridshed.files.csv;
 
 import com.google.common.base.CharMatcher;
+import java.util.regex.Pattern;
 
 /** Compares values by their format, to find those that can be in the wrong line or column. Only a refusal may depend on it. */
 public final class ValueFormats {
     static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
+    private static final Pattern DATE = Pattern.compile("\\d+[-/.]\\w+[-/.]\\d+.*");
+
     private ValueFormats() {}
+
+    static boolean isDate(String value) {
+        return DATE.matcher(value).matches();
+    }
 
     public static boolean isNumber(String value) {
         return DIGIT.matchesAllOf(value);

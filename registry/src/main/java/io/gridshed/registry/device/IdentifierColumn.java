@@ -14,7 +14,8 @@ public enum IdentifierColumn {
     DEVICE_ID(null),
     HOME_ID(DeviceField.HOME),
     SUBSTATION(DeviceField.SUBSTATION),
-    FEEDER(DeviceField.FEEDER);
+    FEEDER(DeviceField.FEEDER),
+    VENDOR_GROUP(DeviceField.VENDOR_GROUP);
 
     private final @Nullable DeviceField field;
 
@@ -30,7 +31,7 @@ public enum IdentifierColumn {
         return switch (this) {
             case DEVICE_ID -> restriction.getDeviceIdsList();
             case HOME_ID -> restriction.getHomeIdsList();
-            case SUBSTATION, FEEDER -> List.of();
+            case SUBSTATION, FEEDER, VENDOR_GROUP -> List.of();
         };
     }
 

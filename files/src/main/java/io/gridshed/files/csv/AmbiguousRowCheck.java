@@ -1,11 +1,9 @@
-package io.gridshed.center.exemptions;
+package io.gridshed.files.csv;
 
 import static io.gridshed.files.csv.ValueFormats.computeFormat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.gridshed.files.csv.Column;
-import io.gridshed.files.csv.CsvReader;
 import io.gridshed.files.format.InvalidInputException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,9 +21,8 @@ import java.util.stream.Stream;
  * A row with a quoted separator and an empty last value is also a row with two stray quotes and a surplus separator. This refuses a
  * medical list if such a row would then protect another home or device, or protect its own for longer.
  */
-final class AmbiguousRowCheck {
+public final class AmbiguousRowCheck {
     private static final Pattern NOTE_COLUMN_NAME = Pattern.compile("(?i).*\\b(note|comment|remark)s?");
-    private static final Pattern DATE = Pattern.compile("\\d+[-/.]\\w+[-/.]\\d+.*");
 
     /** A column with this many values, none of which is a date, holds no dates. */
     private static final int MIN_SAMPLE_COUNT = 3;
@@ -52,7 +49,7 @@ final class AmbiguousRowCheck {
      */
     private record Ambiguity(long lineNumber, Values quoted, Values unquoted, int quotedIndex, int shift) {}
 
-    AmbiguousRowCheck(
+    public AmbiguousRowCheck(
             CsvReader reader, List<Column> idColumns, Column ends, List<Column> reasons, Predicate<String> isEnrolled) {
         this.reader = reader;
         this.idColumns = idColumns;
@@ -71,7 +68,7 @@ final class AmbiguousRowCheck {
     }
 
     /** Adds the reader's current row. */
-    void addRow() {
+    public void addRow() {
         Values quoted = readValues();
         for (int position = 0; position < idColumns.size(); position++) {
             idFormats.get(position).add(computeFormat(quoted.ids().get(position)));
@@ -81,7 +78,7 @@ final class AmbiguousRowCheck {
             String cell = cells.get(index);
             valueCounts[index] += cell.isEmpty() ? 0 : 1;
             quotedCounts[index] += cell.indexOf(reader.getSeparator()) < 0 ? 0 : 1;
-            dateIndexes.set(index, dateIndexes.get(index) || DATE.matcher(cell).matches());
+            dateIndexes.set(index, dateIndexes.get(index) || ValueFormats.isDate(cell));
         }
         if (!reader.getMapping().exactQuotes()) {
             reader.forEachOtherReading(quotedIndex -> {
@@ -98,14 +95,14 @@ final class AmbiguousRowCheck {
         }
     }
 
-    Set<String> getIdFormats() {
+    public Set<String> getIdFormats() {
         return idFormats.stream()
                 .flatMap(formats -> formats.elementSet().stream())
                 .collect(Collectors.toSet());
     }
 
     /** @param parseEnd returns {@link Instant#MAX} for no end, and nothing for an invalid one */
-    void checkRows(Function<String, Optional<Instant>> parseEnd, Instant now) {
+    public void checkRows(Function<String, Optional<Instant>> parseEnd, Instant now) {
         for (Ambiguity row : ambiguities) {
             Instant unquotedEnd = parseEnd.apply(row.unquoted().end()).orElse(Instant.MIN);
             Instant quotedEnd = parseEnd.apply(row.quoted().end()).orElseThrow();
