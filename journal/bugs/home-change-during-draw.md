@@ -14,7 +14,8 @@
 
 **Test.** `ResultParticipantsTest.keepsAHomeInOneArmIfAControlJoinsItBetweenTheDrawAndItsCommit`.
 
-## Still open
+## A change before a late first selection
 
-Seed 9300222 fails the same check at 0a186b5b. The first selection came 4 s after the start. In between, a device left its home, whose other device was then treated.
-By the trace and the code, the roster had it as eligible with the former home only, so it does not count as changed, and it was drawn singly. Left to try: compare its homes with the one at the first selection too.
+Seed 9300222 failed the same check at 0a186b5b. The first selection came 4 s after the start. In between, a device left its home, whose other device was then treated.
+By the trace and the code, the roster had it as eligible with the former home only, so it does not count as changed, and it was drawn singly. From method version 6 on, its home at the first selection is compared too.
+`ResultParticipantsTest.keepsAHomeInOneArmIfAControlLeavesItBeforeALateFirstSelection` has that history, and failed without the fix.

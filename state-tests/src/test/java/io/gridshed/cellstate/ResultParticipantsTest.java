@@ -436,6 +436,18 @@ class ResultParticipantsTest {
     }
 
     @Test
+    void keepsAHomeInOneArmIfAControlLeavesItBeforeALateFirstSelection() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        startSurveyedEvent("A", 4);
+        advanceTo(toMillis(1));
+        region.enrollDevices(List.of(CellFixture.createDevice(1).setHomeId("second").build()));
+        region.addRestriction(CellFixture.createExemption("X", "d1"));
+        region.addDevices("A", 0);
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d2 h1 control", "d3 h1 control");
+    }
+
+    @Test
     void namesTheHomeThatALateCandidateHadAtItsSurvey() {
         region.deliverEvent(createTimedSpec("A", 0, 10));
         startSurveyedEvent("A", 2, 0);

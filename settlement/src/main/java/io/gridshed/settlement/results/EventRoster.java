@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
@@ -71,6 +72,9 @@ final class EventRoster {
 
     /** Of the first selection or roster entry. Earlier changes of records do not concern the event. */
     private final long firstLogIndex;
+
+    /** 0 if the event has selected no device. */
+    private final long firstSelectionIndex;
 
     private final long beginMillis;
 
@@ -118,11 +122,12 @@ final class EventRoster {
         event.changes().stream()
                 .filter(change -> change.notBeforeMillis() <= change.timeMillis())
                 .forEach(change -> ineligible.andNot(change.addedDevices()));
-        firstLogIndex = LongStream.concat(
-                        event.changes().stream()
-                                .filter(change -> !change.addedDevices().isEmpty())
-                                .mapToLong(AssignmentChange::logIndex),
-                        entries.stream().mapToLong(RosterEntry::getLogIndex))
+        OptionalLong selectionIndex = event.changes().stream()
+                .filter(change -> !change.addedDevices().isEmpty())
+                .mapToLong(AssignmentChange::logIndex)
+                .min();
+        firstSelectionIndex = selectionIndex.orElse(0);
+        firstLogIndex = LongStream.concat(selectionIndex.stream(), entries.stream().mapToLong(RosterEntry::getLogIndex))
                 .min()
                 .orElse(0);
         drawMillis = event.changes().stream()
@@ -280,11 +285,12 @@ final class EventRoster {
         if (enrollments.isEmpty()) {
             enrollments.add(new Enrollment(findRecord(history, 0, beginMillis), isTreated, RosterMember.NO_INTERVALS));
         }
-        String selectedHomeId = findRecord(history, 0, Long.MIN_VALUE).getHomeId();
+        String firstHomeId = findRecord(history, 0, Long.MIN_VALUE).getHomeId();
+        String drawnHomeId = parameters.resolveMethodVersion() < 6 ? firstHomeId : findRecord(history, firstSelectionIndex, Long.MIN_VALUE).getHomeId();
         return new RosterMember(
                 enrollments,
-                enrollments.stream()
-                        .anyMatch(enrollment -> !enrollment.record().getHomeId().equals(selectedHomeId)),
+                !drawnHomeId.equals(firstHomeId) || enrollments.stream()
+                        .anyMatch(enrollment -> !enrollment.record().getHomeId().equals(firstHomeId)),
                 listAbsentIntervals(history, enrollments.getFirst().record().getHomeId()));
     }
 

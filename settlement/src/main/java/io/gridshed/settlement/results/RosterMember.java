@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * The homes and programs with which one device took part in an event.
  *
  * @param enrollments never empty. The row names the first, and the treated ones precede the others.
- * @param hasChangedHome whether the device's home changed between the event's first draw and the last of {@code enrollments}
+ * @param hasChangedHome whether the device's home changed between the event's first draw or roster entry, and its first selection or the last of {@code enrollments}
  * @param absentIntervals those of the window throughout which the device was not in the home of the first enrollment
  */
 record RosterMember(List<Enrollment> enrollments, boolean hasChangedHome, List<IntervalRange> absentIntervals) {
