@@ -6,6 +6,8 @@ import io.gridshed.registry.store.RecordKey;
 import io.gridshed.registry.store.RecordStore;
 import io.gridshed.registry.store.RecordTable;
 import io.gridshed.registry.store.TableId;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The home, labels and region that each device had at each change of the feed. The apply thread writes, and any thread may read without
@@ -33,6 +35,19 @@ public final class ListingHistory {
                 : listings.streamAscending(RecordKey.fromNumbers(index, sequence), RecordKey.fromNumbers(index + 1L))
                         .findFirst()
                         .orElse(present);
+    }
+
+    /** Returns the listings that the device had at the changes from {@code firstSequence} to {@code lastSequence}, oldest first. */
+    public List<DeviceListing> listListings(int index, long firstSequence, long lastSequence) {
+        DeviceListing last = getListing(index, lastSequence);
+        return firstSequence >= lastSequence || !mayHaveChanged(index, firstSequence)
+                ? List.of(last)
+                : Stream.concat(
+                                listings.streamAscending(
+                                        RecordKey.fromNumbers(index, firstSequence),
+                                        RecordKey.fromNumbers(index, lastSequence)),
+                                Stream.of(last))
+                        .toList();
     }
 
     /** Returns false, without a read of the store, only if the device's listing is that of the change with {@code sequence}. */

@@ -440,7 +440,8 @@ class ResultParticipantsTest {
         region.deliverEvent(createTimedSpec("A", 0, 10));
         startSurveyedEvent("A", 4);
         advanceTo(toMillis(1));
-        region.enrollDevices(List.of(CellFixture.createDevice(1).setHomeId("second").build()));
+        region.enrollDevices(
+                List.of(CellFixture.createDevice(1).setHomeId("second").build()));
         region.addRestriction(CellFixture.createExemption("X", "d1"));
         region.addDevices("A", 0);
 

@@ -40,7 +40,11 @@ record ChangePublisher(CenterReplica replica, ResultVersionChains resultChains) 
         do {
             long lastNumber = feed.getProgress().getEventNumber();
             newEvents = replica.readState(state -> listEventsAfter(state.getEvents(), lastNumber));
-            newEvents.forEach(event -> publishEvent(EventNotice.getDefaultInstance(), event));
+            EventNotice empty = EventNotice.newBuilder()
+                    .setFirstSequence(
+                            replica.isAtLeastVersion7() ? feed.getEndPosition().getSequence() : 0)
+                    .build();
+            newEvents.forEach(event -> publishEvent(empty, event));
         } while (newEvents.size() == BATCH_SIZE);
     }
 

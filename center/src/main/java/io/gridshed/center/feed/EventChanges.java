@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class EventChanges {
     /** An event that had ended this long before the feed first saw it, as after an upgrade, is not announced. */
     private static final long MAX_DELAY_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** These also reach a home that has left the scope since an earlier change. */
+    private static final Set<FeedChange.Type> CLOSING_TYPES =
+            Set.of(FeedChange.Type.EVENT_ENDED, FeedChange.Type.EVENT_CANCELLED);
 
     private final EventRecord event;
     private final long nowMillis;
@@ -79,11 +84,17 @@ final class EventChanges {
                         .setEventNumber(event.getEventNumber())
                         .setEventId(event.getEventId())
                         .setRevision(announced.getRevision() + 1)
+                        .setFirstSequence(announced.getFirstSequence())
                         .putAllRegions(comparison.present)
                         .setIsClosed(isClosed));
         if (!isObsolete) {
             comparison.addChanges();
-            comparison.changes.values().forEach(change -> entry.addChanges(change.setDeviceCount(deviceCount)));
+            for (ChangeRecord.Builder change : comparison.changes.values()) {
+                if (CLOSING_TYPES.contains(FeedChange.Type.valueOf(change.getType()))) {
+                    change.setFirstAudienceSequence(announced.getFirstSequence());
+                }
+                entry.addChanges(change.setDeviceCount(deviceCount));
+            }
         }
         return Optional.of(entry.build());
     }

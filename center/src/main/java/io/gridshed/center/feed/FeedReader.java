@@ -19,7 +19,6 @@ import io.gridshed.server.registry.RegionViews;
 import io.gridshed.settlement.payments.HomeMeasurements;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -71,21 +70,25 @@ final class FeedReader {
             if (change == null) {
                 break;
             }
-            int[] devices = streamCandidates(
-                            change, change.getSequence() == position.getSequence() ? position.getDeviceIndex() : 0)
-                    .filter(index -> representsHome(index, change))
-                    .limit(MAX_HOME_COUNT + 1)
-                    .toArray();
-            position = devices.length > MAX_HOME_COUNT
-                    ? FeedPosition.newBuilder()
+            int firstIndex = change.getSequence() == position.getSequence() ? position.getDeviceIndex() : 0;
+            position = FeedPosition.newBuilder()
+                    .setSequence(change.getSequence() + 1)
+                    .build();
+            List<String> homeIds = new ArrayList<>();
+            for (var indexes = streamCandidates(change, firstIndex).iterator(); indexes.hasNext(); ) {
+                int index = indexes.nextInt();
+                List<String> representedIds = listRepresentedHomes(index, change);
+                if (!homeIds.isEmpty() && homeIds.size() + representedIds.size() > MAX_HOME_COUNT) {
+                    position = FeedPosition.newBuilder()
                             .setSequence(change.getSequence())
-                            .setDeviceIndex(devices[MAX_HOME_COUNT])
-                            .build()
-                    : FeedPosition.newBuilder()
-                            .setSequence(change.getSequence() + 1)
+                            .setDeviceIndex(index)
                             .build();
-            if (devices.length > 0 || !change.hasAudience()) {
-                items.add(describeChange(change, devices));
+                    break;
+                }
+                homeIds.addAll(representedIds);
+            }
+            if (!homeIds.isEmpty() || !change.hasAudience()) {
+                items.add(describeChange(change, homeIds));
             }
         }
         return new FeedPage(items, formatCursor(position));
@@ -103,27 +106,44 @@ final class FeedReader {
             isCandidate = index -> audience.getRegionsList().contains(directory.getFinalRegion(index));
         }
         return IntStream.range(firstIndex, audience.getRegionsCount() == 0 ? 0 : directory.getDeviceCount())
-                .filter(isCandidate.or(index -> listings.mayHaveChanged(index, change.getSequence())));
+                .filter(isCandidate.or(index -> listings.mayHaveChanged(index, getFirstSequence(change))));
     }
 
     /** A home is listed at its first device in the audience. */
-    private boolean representsHome(int index, ChangeRecord change) {
+    private List<String> listRepresentedHomes(int index, ChangeRecord change) {
         int deviceCount = change.getDeviceCount() == 0 ? Integer.MAX_VALUE : change.getDeviceCount();
-        if (index >= deviceCount) {
-            return false;
+        List<String> homeIds = new ArrayList<>(1);
+        for (String homeId : index < deviceCount ? listAudienceHomes(index, change) : List.<String>of()) {
+            if ((homeId.isEmpty()
+                            ? Set.of(index)
+                            : homes.findMemberships(homeId).keySet())
+                    .stream().filter(other -> other < deviceCount).noneMatch(other -> {
+                        DeviceListing member = listings.getListing(other, change.getSequence());
+                        return (member.getHomeId().equals(homeId) && isInAudience(member, change.getExcludedAudience()))
+                                || (other < index
+                                        && listAudienceHomes(other, change).contains(homeId));
+                    })) {
+                homeIds.add(HomeMeasurements.resolveHomeId(homeId, directory.getDeviceId(index)));
+            }
         }
-        DeviceListing device = listings.getListing(index, change.getSequence());
-        if (!isInAudience(device, change.getAudience())) {
-            return false;
+        return homeIds;
+    }
+
+    /** Returns the homes with which a device was in the change's audience. */
+    private List<String> listAudienceHomes(int index, ChangeRecord change) {
+        List<String> homeIds = new ArrayList<>(1);
+        for (DeviceListing listing : listings.listListings(index, getFirstSequence(change), change.getSequence())) {
+            if (isInAudience(listing, change.getAudience()) && !homeIds.contains(listing.getHomeId())) {
+                homeIds.add(listing.getHomeId());
+            }
         }
-        String homeId = device.getHomeId();
-        return (homeId.isEmpty() ? Set.of(index) : homes.findMemberships(homeId).keySet())
-                .stream().filter(other -> other < deviceCount).noneMatch(other -> {
-                    DeviceListing member = listings.getListing(other, change.getSequence());
-                    return member.getHomeId().equals(homeId)
-                            && ((other < index && isInAudience(member, change.getAudience()))
-                                    || isInAudience(member, change.getExcludedAudience()));
-                });
+        return homeIds;
+    }
+
+    private static long getFirstSequence(ChangeRecord change) {
+        return change.getFirstAudienceSequence() == 0
+                ? change.getSequence()
+                : Math.min(change.getSequence(), change.getFirstAudienceSequence());
     }
 
     private static boolean isInAudience(DeviceListing device, Audience audience) {
@@ -141,12 +161,7 @@ final class FeedReader {
         return permittedValues.isEmpty() || permittedValues.contains(value);
     }
 
-    private FeedChange describeChange(ChangeRecord change, int[] devices) {
-        List<String> homeIds = Arrays.stream(devices)
-                .limit(MAX_HOME_COUNT)
-                .mapToObj(index -> HomeMeasurements.resolveHomeId(
-                        listings.getListing(index, change.getSequence()).getHomeId(), directory.getDeviceId(index)))
-                .toList();
+    private static FeedChange describeChange(ChangeRecord change, List<String> homeIds) {
         return new FeedChange(
                 change.getSequence(),
                 Instant.ofEpochMilli(change.getTimeMillis()),

@@ -41,6 +41,7 @@ import io.gridshed.proto.feed.ChangeRecord;
 import io.gridshed.proto.feed.EventNotice;
 import io.gridshed.proto.feed.FeedEntry;
 import io.gridshed.proto.feed.WebhookRecord;
+import io.gridshed.registry.format.ClusterVersion;
 import io.gridshed.registry.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.NodeRuntime;
@@ -66,7 +67,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     private static final int HOME_COUNT = 2500;
@@ -75,8 +75,9 @@ class ChangeFeedTest {
 
     private final ResultVersionChains resultChains = new ResultVersionChains();
     private final CenterStateMachine stateMachine = new CenterStateMachine(resultChains);
-    private final CenterReplica replica = CenterReplica.createReplica(
-            stateMachine, new InMemoryLog(stateMachine), SystemTimeSource.INSTANCE, List.of("north", "south"));
+    private final InMemoryLog log = new InMemoryLog(stateMachine);
+    private final CenterReplica replica =
+            CenterReplica.createReplica(stateMachine, log, SystemTimeSource.INSTANCE, List.of("north", "south"));
     private final ChangePublisher publisher = new ChangePublisher(replica, resultChains);
     private final FeedTable feed = replica.readState(CenterState::getFeed);
     private final long nowMillis = replica.getEpochMillis();
@@ -84,6 +85,7 @@ class ChangeFeedTest {
     /** Each home of north has a device on feeder f0 or f1, and another on f2. */
     @BeforeEach
     void enrollDevices() {
+        log.appendEntry(ClusterVersion.createEntry(7)).join();
         DeviceBatch.Builder batch =
                 DeviceBatch.newBuilder().setRequestId("north").setRegion("north");
         for (int index = 0; index < 2 * HOME_COUNT; index++) {
@@ -368,9 +370,6 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each change lists the homes that are in the scope at its own time",
-            withExceptions = AssertionError.class)
     void announcesTheEndToAHomeWhoseDeviceHasLeftTheScope() {
         EventRecord event = createEvent(
                 "E1", nowMillis, EventScope.newBuilder().addFeeders("f0").build());
@@ -382,6 +381,23 @@ class ChangeFeedTest {
 
         verify(listHomeIds(FeedChange.Type.EVENT_ENDED).contains("h2"), "home_id=h2 got no end");
         assertThat(listHomeIds(FeedChange.Type.EVENT_ENDED)).contains("h0");
+    }
+
+    @Test
+    void announcesTheEndOnceToEachHomeThatADeviceHadDuringTheEvent() {
+        importDevice("d0", "before", "f0");
+        EventRecord event = createEvent("E1", nowMillis + 1000);
+        publisher.publishEventChanges();
+        importDevice("d0", "during", "f0");
+        publishTwice(event, event.getStartMillis());
+        importDevice("d0", "after", "f0");
+
+        publishTwice(event, event.getEndMillis());
+
+        assertThat(listHomeIds(FeedChange.Type.EVENT_ENDED))
+                .doesNotHaveDuplicates()
+                .contains("before", "during", "after")
+                .containsAll(listHomeIds(FeedChange.Type.EVENT_SCHEDULED));
     }
 
     @Test

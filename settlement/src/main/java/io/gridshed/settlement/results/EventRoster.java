@@ -127,7 +127,8 @@ final class EventRoster {
                 .mapToLong(AssignmentChange::logIndex)
                 .min();
         firstSelectionIndex = selectionIndex.orElse(0);
-        firstLogIndex = LongStream.concat(selectionIndex.stream(), entries.stream().mapToLong(RosterEntry::getLogIndex))
+        firstLogIndex = LongStream.concat(
+                        selectionIndex.stream(), entries.stream().mapToLong(RosterEntry::getLogIndex))
                 .min()
                 .orElse(0);
         drawMillis = event.changes().stream()
@@ -286,11 +287,15 @@ final class EventRoster {
             enrollments.add(new Enrollment(findRecord(history, 0, beginMillis), isTreated, RosterMember.NO_INTERVALS));
         }
         String firstHomeId = findRecord(history, 0, Long.MIN_VALUE).getHomeId();
-        String drawnHomeId = parameters.resolveMethodVersion() < 6 ? firstHomeId : findRecord(history, firstSelectionIndex, Long.MIN_VALUE).getHomeId();
+        String drawnHomeId = parameters.resolveMethodVersion() < 6
+                ? firstHomeId
+                : findRecord(history, firstSelectionIndex, Long.MIN_VALUE).getHomeId();
         return new RosterMember(
                 enrollments,
-                !drawnHomeId.equals(firstHomeId) || enrollments.stream()
-                        .anyMatch(enrollment -> !enrollment.record().getHomeId().equals(firstHomeId)),
+                !drawnHomeId.equals(firstHomeId)
+                        || enrollments.stream()
+                                .anyMatch(enrollment ->
+                                        !enrollment.record().getHomeId().equals(firstHomeId)),
                 listAbsentIntervals(history, enrollments.getFirst().record().getHomeId()));
     }
 
