@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * recent rate of delivery: it grows while the confirmations keep up, and drops to the delivered rate while they are missing or
  * late. journal/congestion-control.md has the alternatives. Thread-safe.
  *
- * <p>The <em>yield</em> is the share of first pushes that is confirmed. All rates are per millisecond.
+ * <p>All rates are per millisecond.
  */
 public final class CongestionController {
     /** These three are fractions of the nominal rate. */
@@ -28,7 +28,9 @@ public final class CongestionController {
 
     private static final double PROVEN_RATE_FACTOR = 1.1;
 
+    /** The gains while confirmations are missing, once they have proved lost, and while a long queue drains. */
     private static final double LOSS_GAIN = 0.95;
+
     private static final double DROP_GAIN = 0.92;
     private static final double MIN_DRAIN_GAIN = 0.5;
 
@@ -37,17 +39,12 @@ public final class CongestionController {
 
     private static final int DELIVERY_MEMORY_INTERVAL_COUNT = 200 / INTERVAL_MILLIS;
 
-    /** The yield without congestion, with 5% loss each way. */
-    private static final double USUAL_YIELD = 0.9;
-
+    /** A yield below the first is never the base, and one below the second is an outage. */
     private static final double MIN_YIELD = 0.2;
+
     private static final double OUTAGE_YIELD = 0.05;
     private static final int OUTAGE_MEMORY_MILLIS = 1000;
     private static final int DROP_MEMORY_MILLIS = 2000;
-    private static final double YIELD_TOLERANCE = 0.96;
-    private static final double TOLERATED_DEVIATION_COUNT = 2.2;
-    private static final double MIN_SURPLUS_FACTOR = 1.4;
-    private static final double YIELD_RISE_PER_INTERVAL = 0.05;
     private static final int MAX_QUEUE_DELAY_MILLIS = 100;
 
     /** Loss that lasts this long at the delivered rate, and does not abate by the next factor, is not congestion. */
@@ -79,39 +76,38 @@ public final class CongestionController {
 
     private final DeliveryMeter meter;
     private final DeliveryMeter.Window window;
+    private final YieldModel yields = new YieldModel();
     private final double nominalRate;
     private final double[] deliveryRates = new double[DELIVERY_MEMORY_INTERVAL_COUNT];
     private int deliveryPosition;
-    private double baseYield = USUAL_YIELD;
+    private double rate;
+    private double linkRate;
     private double growth = MAX_GROWTH;
     private boolean wasLimited;
 
+    /** Whether the link has dropped datagrams in the last minutes, and when it last did. */
+    private boolean hasDropped;
+
+    private volatile long droppedMillis = -DROP_MEMORY_MILLIS;
+    private long outageMillis = -OUTAGE_MEMORY_MILLIS;
+
+    /** The present burst: the state at its start, its highest rate of delivery, and whether a congestion has ended in it. */
     private boolean isInBurst;
 
-    /** The rate at the start of the present burst, and the highest rate of delivery in it. */
+    private long burstStartMillis;
     private double startRate;
-
-    private double peakDeliveryRate;
     private double startLinkRate;
     private boolean hadDropped;
-
-    /** Whether the present burst has seen the end of a congestion. */
+    private double peakDeliveryRate;
     private boolean hasRecovered;
 
-    /** The present or last period of congestion: the state at its start, and what it has shown. */
+    /** The present or last period of congestion: its start, the rate before it, its least yield and its last interval. */
     private boolean isCongested;
 
-    private long burstStartMillis;
     private long onsetMillis;
     private double onsetRate;
     private double minYield;
-    private boolean hasDropped;
-    private volatile long droppedMillis = -DROP_MEMORY_MILLIS;
-    private long outageMillis = -OUTAGE_MEMORY_MILLIS;
     private long congestedMillis = -MAX_PERIOD_GAP_MILLIS - 1;
-
-    private double rate;
-    private double linkRate;
 
     /** What the shards read without the lock. */
     private volatile double firstPushRate;
@@ -216,9 +212,9 @@ public final class CongestionController {
         burstStartMillis = isInBurst ? burstStartMillis : nowMillis;
         isInBurst = true;
         boolean isLosing =
-                nowMillis - burstStartMillis >= MIN_BURST_MILLIS && (isLosing(window) || isLosing(meter.fastWindow));
+                nowMillis - burstStartMillis >= MIN_BURST_MILLIS && (yields.isLosing(window) || yields.isLosing(meter.fastWindow));
         // After a start or a pause, the confirmations have yet to reach the rate of delivery.
-        double passedRate = Math.max(deliveryRate, meter.getSendRate() * Math.min(1, computeYield() / baseYield));
+        double passedRate = Math.max(deliveryRate, meter.getSendRate() * yields.computePassedShare(window));
         int delayMillis = meter.getQueueDelayMillis();
         if (delayMillis > MAX_QUEUE_DELAY_MILLIS) {
             decreaseRate(nowMillis, Math.max(MIN_DRAIN_GAIN, 1 - delayMillis / DRAIN_MILLIS) * passedRate);
@@ -227,19 +223,22 @@ public final class CongestionController {
             acceptLastingLoss(nowMillis);
         } else {
             endCongestion(deliveryRate);
-            increaseRate(nowMillis, Math.max(deliveryRate, computeDeliveryRate(meter.fastWindow)));
+            increaseRate(nowMillis, Math.max(deliveryRate, yields.computeDeliveryRate(meter.fastWindow)));
         }
     }
 
     /** Missing confirmations may only be late, so they slow the growth only if they are still missing later. */
     private void checkMatureSamples(long nowMillis, double deliveryRate) {
         DeliveryMeter.Window mature = meter.matureWindow;
-        if (isInBurst && meter.isSampling() && isLosing(mature) && !hasRecentOutage(nowMillis)) {
-            double linkLimit = DROP_GAIN * Math.max(deliveryRate, computeDeliveryRate(mature));
+        if (isInBurst && meter.isSampling() && yields.isLosing(mature) && !hasRecentOutage(nowMillis)) {
+            double linkLimit = DROP_GAIN * Math.max(deliveryRate, yields.computeDeliveryRate(mature));
             rate = Math.max(MIN_RATE_FRACTION * nominalRate, Math.min(rate, linkLimit));
             hasDropped = true;
             droppedMillis = nowMillis;
             recordLinkLimit();
+        }
+        if (isInBurst && meter.isSampling() && rate < MAX_LASTING_LOSS_DELIVERY * peakDeliveryRate) {
+            yields.followSlightLoss(mature);
         }
     }
 
@@ -248,30 +247,10 @@ public final class CongestionController {
         return nowMillis - outageMillis < OUTAGE_MEMORY_MILLIS;
     }
 
-    private boolean isLosing(DeliveryMeter.Window recent) {
-        double expectedCount = baseYield * recent.getExpectedCount();
-        return recent.getConfirmedCount()
-                < YIELD_TOLERANCE * expectedCount - TOLERATED_DEVIATION_COUNT * Math.sqrt(expectedCount);
-    }
-
-    private boolean hasSurplus() {
-        double expectedCount = window.getExpectedCount();
-        return window.getConfirmedCount()
-                > MIN_SURPLUS_FACTOR * expectedCount + TOLERATED_DEVIATION_COUNT * Math.sqrt(expectedCount);
-    }
-
-    private double computeDeliveryRate(DeliveryMeter.Window recent) {
-        return recent.toDatagramRate(recent.getConfirmedCount() / baseYield);
-    }
-
-    private double computeYield() {
-        return window.getExpectedCount() == 0 ? baseYield : window.getConfirmedCount() / window.getExpectedCount();
-    }
-
     /** Returns the highest recent rate at which datagrams have crossed the link. */
     private double updateDeliveryRate() {
         deliveryPosition = (deliveryPosition + 1) % deliveryRates.length;
-        deliveryRates[deliveryPosition] = computeDeliveryRate(window);
+        deliveryRates[deliveryPosition] = yields.computeDeliveryRate(window);
         double maxRate = 0;
         for (double deliveryRate : deliveryRates) {
             maxRate = Math.max(maxRate, deliveryRate);
@@ -282,14 +261,13 @@ public final class CongestionController {
     private void increaseRate(long nowMillis, double deliveryRate) {
         if (nowMillis - droppedMillis < OUTAGE_MEMORY_MILLIS
                 && meter.hasJustSampled()
-                && !isLosing(meter.matureWindow)
-                && hasSurplus()) {
+                && !yields.isLosing(meter.matureWindow)
+                && yields.hasSurplus(window)) {
             // What was missing has arrived after all.
             hasDropped = false;
             growth = MAX_GROWTH;
         }
-        double yieldRise = YIELD_RISE_PER_INTERVAL * Math.max(0, computeYield() - baseYield);
-        baseYield = Math.min(USUAL_YIELD, baseYield + yieldRise);
+        yields.raiseBaseYield(window);
         if (wasLimited) {
             rate = Math.max(rate, Math.min(rate * (1 + growth), computeMaxRate(deliveryRate)));
             linkRate = Math.min(nominalRate, Math.max(linkRate, rate / MAX_GAIN));
@@ -298,7 +276,7 @@ public final class CongestionController {
     }
 
     private double computeMaxRate(double deliveryRate) {
-        return computeDeliveryRate(window) > PROVEN_RATE_FACTOR * nominalRate
+        return yields.computeDeliveryRate(window) > PROVEN_RATE_FACTOR * nominalRate
                 ? MAX_GAIN * deliveryRate
                 : Math.clamp(nominalRate, CAUTIOUS_GAIN * deliveryRate, MAX_GAIN * deliveryRate);
     }
@@ -313,9 +291,9 @@ public final class CongestionController {
         }
         isCongested = true;
         congestedMillis = nowMillis;
-        minYield = Math.min(minYield, computeYield());
+        minYield = Math.min(minYield, yields.computeYield(window));
         rate = Math.max(MIN_RATE_FRACTION * nominalRate, Math.min(onsetRate, targetRate));
-        if (computeYield() < OUTAGE_YIELD) {
+        if (yields.computeYield(window) < OUTAGE_YIELD) {
             outageMillis = nowMillis;
             growth = MAX_GROWTH;
         } else if (nowMillis - onsetMillis >= MAX_LOSS_MILLIS && !hasRecentOutage(nowMillis)) {
@@ -338,14 +316,14 @@ public final class CongestionController {
 
     /** Undoes a decrease that has not helped: devices are offline, or their own links lose more than usual. */
     private void acceptLastingLoss(long nowMillis) {
-        double yield = computeYield();
+        double yield = yields.computeYield(window);
         // A full link would have kept delivering at its peak.
         if (nowMillis - onsetMillis >= MAX_LOSS_MILLIS
-                && computeDeliveryRate(window) < MAX_LASTING_LOSS_DELIVERY * peakDeliveryRate
+                && yields.computeDeliveryRate(window) < MAX_LASTING_LOSS_DELIVERY * peakDeliveryRate
                 && yield >= MIN_YIELD
                 && yield < MIN_YIELD_RECOVERY * minYield) {
-            rate = Math.max(rate, Math.min(onsetRate, peakDeliveryRate * baseYield / yield));
-            baseYield = Math.min(baseYield, yield);
+            rate = Math.max(rate, Math.min(onsetRate, peakDeliveryRate / yields.computePassedShare(window)));
+            yields.lowerBaseYield(window);
             growth = MAX_GROWTH;
             hasDropped = false;
             linkRate = nominalRate;
@@ -377,6 +355,6 @@ public final class CongestionController {
         growth = hasDropped ? Math.min(MAX_GROWTH, IDLE_GROWTH_FACTOR * growth) : MAX_GROWTH;
         hasDropped &= growth < MAX_GROWTH;
         linkRate += IDLE_DECAY_PER_INTERVAL * (nominalRate - linkRate);
-        baseYield += IDLE_DECAY_PER_INTERVAL * (USUAL_YIELD - baseYield);
+        yields.forgetBaseYield(IDLE_DECAY_PER_INTERVAL);
     }
 }

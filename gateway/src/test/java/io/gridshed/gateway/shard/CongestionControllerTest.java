@@ -91,6 +91,20 @@ class CongestionControllerTest {
         assertThat(measureRates(2000).sentRate()).isGreaterThan(0.85 * MAX_SEND_RATE);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.87, 0.85, 0.84, 0.83, 0.82, 0.8, 0.75, 0.6})
+    void keepsItsRateWhenTheHomesLinksBeginToLoseMore(double pathYield) {
+        linkRate = 50;
+        measureRates(1500);
+        yield = pathYield;
+        measureRates(2000);
+
+        Rates rest = measureRates(4000);
+
+        assertThat(rest.deliveredRate()).isGreaterThan(0.85 * linkRate);
+        assertThat(rest.sentRate()).isLessThan(1.25 * linkRate);
+    }
+
     @Test
     void startsTheNextBurstAtTheDeliveredRate() {
         measureRates(1000);
