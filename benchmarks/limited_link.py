@@ -173,9 +173,9 @@ def run_steps(options: argparse.Namespace, links: list[Link], runner: subprocess
             for link in links:
                 link.set_rate(options.packets_per_s // 2)
         time.sleep(max(0, step_s + STEP_INTERVAL_S - 4 - time.time()))
-        changes.append(read_counters(options.output_directory / "cluster", links) - before)
         for link in links:
             link.set_rate(options.packets_per_s)
+        changes.append(read_counters(options.output_directory / "cluster", links) - before)
     return changes
 
 
@@ -196,7 +196,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=lambda text: Path(text).resolve())
     parser.add_argument("--gridshed", default="./gridshed", help="the launcher to measure")
-    parser.add_argument("--device-count", type=int, default=600_000, help="three quarters of them are commanded")
+    parser.add_argument("--device-count", type=int, default=450_000, help="three quarters of them are commanded")
     parser.add_argument("--packets-per-s", type=int, default=50_000)
     parser.add_argument("--queue-length", type=int, default=1000, help="in datagrams of 100 bytes")
     parser.add_argument("--bottleneck", choices=("node", "router"), default="router", help="where outbound packets queue")
