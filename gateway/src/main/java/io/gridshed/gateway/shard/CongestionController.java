@@ -211,8 +211,8 @@ public final class CongestionController {
         }
         burstStartMillis = isInBurst ? burstStartMillis : nowMillis;
         isInBurst = true;
-        boolean isLosing =
-                nowMillis - burstStartMillis >= MIN_BURST_MILLIS && (yields.isLosing(window) || yields.isLosing(meter.fastWindow));
+        boolean isLosing = nowMillis - burstStartMillis >= MIN_BURST_MILLIS
+                && (yields.isLosing(window) || yields.isLosing(meter.fastWindow));
         // After a start or a pause, the confirmations have yet to reach the rate of delivery.
         double passedRate = Math.max(deliveryRate, meter.getSendRate() * yields.computePassedShare(window));
         int delayMillis = meter.getQueueDelayMillis();

@@ -62,7 +62,8 @@ final class YieldModel {
 
     /** Call this for each interval of a burst without congestion. */
     void raiseBaseYield(Window window) {
-        baseYield = Math.min(USUAL_YIELD, baseYield + RISE_PER_INTERVAL * Math.max(0, computeYield(window) - baseYield));
+        baseYield =
+                Math.min(USUAL_YIELD, baseYield + RISE_PER_INTERVAL * Math.max(0, computeYield(window) - baseYield));
     }
 
     void forgetBaseYield(double fraction) {
