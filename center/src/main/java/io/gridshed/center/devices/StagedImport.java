@@ -110,7 +110,7 @@ final class StagedImport implements Closeable {
         ignoredColumns = reader.getIgnoredColumns();
         var identifiers = new DeviceIdentifierCheck(reader, directory);
         Map<String, MarkerCounts> markerCountsByName = new LinkedHashMap<>();
-        ParallelCsvParser.parseBlocks(reader, block -> new DeviceFileParser(block, registry).parseRows(), rows -> {
+        parseBlocks(reader, registry, rows -> {
             identifiers.checkRows(rows, () -> placedRows.addRows(rows));
             if (rows.defect != null) {
                 throw rows.defect;
@@ -139,6 +139,17 @@ final class StagedImport implements Closeable {
         unplacedBatches.flushBatches();
 
         file.position(0);
+    }
+
+    private static void parseBlocks(
+            CsvReader reader, DeviceFileParser.Registry registry, ParallelCsvParser.BlockConsumer<DeviceRows> consumer)
+            throws IOException {
+        var pipeline = new PipelinedConsumer(consumer);
+        try (pipeline) {
+            ParallelCsvParser.parseBlocks(reader, block -> new DeviceFileParser(block, registry).parseRows(), pipeline);
+        } finally {
+            pipeline.awaitPendingBlock();
+        }
     }
 
     private static Predicate<DeviceRecord> indexExemptions(Stream<Restriction> restrictions) {

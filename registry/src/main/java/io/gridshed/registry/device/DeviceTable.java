@@ -51,6 +51,8 @@ public final class DeviceTable {
     /** The substation, feeder, program, connector and vendor's group. */
     private static final int LABELS_PER_RECORD = 5;
 
+    private static final int MIN_PARALLEL_RECORD_COUNT = 1000;
+
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final DeviceIdTable homeIds = new DeviceIdTable();
     private final DeviceIdTable labels = new DeviceIdTable();
@@ -311,7 +313,17 @@ public final class DeviceTable {
     /** Adds the new devices of {@code records} as owned, without publishing them, and returns the other records. */
     public List<DeviceRecord> addNewDevices(RecordColumns records, int minKeyGeneration) {
         int firstIndex = deviceIds.getCount();
-        int[] indexes = deviceIds.addIds(records.deviceIds);
+        Supplier<int[]> addDeviceIds = Suppliers.memoize(() -> deviceIds.addIds(records.deviceIds));
+        Supplier<int[]> addHomeIds = Suppliers.memoize(() -> homeIds.addIds(records.homeIds));
+        Supplier<int[]> addLabels = Suppliers.memoize(() -> labels.addIds(records.labels));
+        // Homes and labels are added only if a device is new. Each table then waits for its own cache misses.
+        if (records.size() >= MIN_PARALLEL_RECORD_COUNT
+                && deviceIds.findIndex(records.getDeviceId(0)) == DeviceIdTable.NOT_FOUND) {
+            Stream.of(addHomeIds, addLabels, addDeviceIds).parallel().forEach(add -> {
+                var _ = add.get();
+            });
+        }
+        int[] indexes = addDeviceIds.get();
         var positions = new int[deviceIds.getCount() - firstIndex];
         List<DeviceRecord> knownRecords = new ArrayList<>();
         for (int position = 0, newCount = 0; position < indexes.length; position++) {
@@ -325,8 +337,8 @@ public final class DeviceTable {
             }
         }
         if (positions.length > 0) {
-            int[] homeIndexes = homeIds.addIds(records.homeIds);
-            int[] nameIndexes = labels.addIds(records.labels);
+            int[] homeIndexes = addHomeIds.get();
+            int[] nameIndexes = addLabels.get();
             var values = new int[positions.length];
             Arrays.setAll(values, offset -> homeIndexes[positions[offset]] + 1);
             appendValues(DeviceField.HOME, firstIndex, values);
