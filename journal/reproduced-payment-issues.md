@@ -10,7 +10,7 @@ Each now has a unit test, which is expected to fail. They are worst first. One m
 | A rate that is backdated to after a lost event | $15 too much | `KeptSeasonCreditsTest.appliesNoRateThatStartsAfterTheLostEventToAKeptCredit` | An export does not say when the event started |
 | Two overlapping events count a member that neither selects | Shares sum to 2 | `ResourceMembersTest.countsAnUnselectedMemberOnceInOverlappingEvents` | It needs a rule for events without a selection, and for their markets |
 | Small groups select their own highest days in PJM | 200 Wh for 0, on a load of 12,400 | `MarketBaselineTest.selectsNoHigherDaysForSmallGroups` | Groups with different days have no common ranking |
-| A long row in a briefly missed pause: after a postponement that a cancel ends, or shared with another event | 20 and 70 Wh for 120 | Two tests of `OverrunPaymentTest` | The first changes the manifest's occurrences, which also select the baseline days. In the second, each event must know the other's pauses |
+| A long row in a briefly missed pause: after a postponement that a cancel ends, or shared with another event | 20 and 70 Wh for 120 | Two tests of `OverrunPaymentTest` | The first is [fixed since](bugs/long-row-in-final-pause.md). In the second, each event must know the other's pauses |
 | A long row that spans a change of home | Shares sum to 0 | `ResourceMembersTest.countsALongRowThatSpansAChangeOfHomeOnce` | An exclusion outranks every share of a row |
 | Missing readings in a partial curtailment | 171 Wh for 600 | `ProgramSplitTest.scalesADevicesShedIfItsMeasuredIntervalsAreUncurtailed` | A row does not say which intervals are missing |
 | Events with different sources share a home | 1,700 Wh for 2,000 | `PremisesResultTest.dividesAHomeBetweenEventsWithDifferentSources` | One result would depend on another's source |

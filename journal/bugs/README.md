@@ -65,6 +65,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A delayed report outranked one that was taken under a later command](delayed-report-outranks-newer-state.md)
 - [A device could set the store's marker bits](device-sets-reading-markers.md)
 - [A home that left an event's scope got no end in the feed](feed-omits-end-after-change.md)
+- [A long row in a final pause was settled with its rebound](long-row-in-final-pause.md)
 - [A second spelling divided a vendor's group](second-spelling-divides-group.md)
 - [A device file's protection in unknown words was ignored](protection-in-unknown-words.md)
 - [A device file's protective marks were ignored, although f5ea7f3c had refused them](protective-marks-no-longer-recognized.md)

@@ -261,6 +261,6 @@ final class CellFixture {
                         List.of(),
                         0,
                         1)
-                .withEventFacts(EventParticipants.describeEvent(event, readingIntervalSeconds, nowMillis));
+                .withEventFacts(EventParticipants.describeEvent(event, readingIntervalSeconds, nowMillis, VerificationParameters.METHOD_VERSION));
     }
 }

@@ -100,9 +100,6 @@ class OverrunPaymentTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The manifest lists no occurrences of an event that has only one",
-            withExceptions = AssertionError.class)
     void settlesNoLongRowInABrieflyMissedPostponementThatACancelEnds() {
         postponeEvent(540);
         region.advanceTo(toMillis(480));

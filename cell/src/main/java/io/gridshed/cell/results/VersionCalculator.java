@@ -240,6 +240,7 @@ final class VersionCalculator {
                 .map(period -> LocalDate.ofInstant(period.start(), region.timeZone()))
                 .toList();
 
+        int methodVersion = selectMethodVersion(control.getState());
         return new VerificationParameters(
                 method.method(),
                 windowStart,
@@ -255,8 +256,8 @@ final class VersionCalculator {
                         .max()
                         .orElse(VerificationParameters.MAX_LOOK_BACK_DAYS),
                 settings.minimumControlCount(),
-                selectMethodVersion(control.getState()),
-                EventParticipants.describeEvent(event, gridSeconds, control.getRegionTimeMillis()),
+                methodVersion,
+                EventParticipants.describeEvent(event, gridSeconds, control.getRegionTimeMillis(), methodVersion),
                 method.source());
     }
 

@@ -168,7 +168,7 @@ final class ProofCommand extends OperatorCommand {
                                     || proof.row()
                                             .participant()
                                             .excludesPauseRow(
-                                                    offset, offset + intervalCount, parameters.resolveEventFacts())
+                                                    offset, offset + intervalCount, parameters)
                             ? "excluded"
                             : offset >= windowCount
                                             && Participant.isHalfSettled(offset, offset + intervalCount, settledEnd)

@@ -115,7 +115,7 @@ public final class EventParticipants implements ParticipantPages {
     }
 
     /** @param cutMillis the region time at which the version's readings are taken */
-    public static EventFacts describeEvent(CellEvent event, int intervalSeconds, long cutMillis) {
+    public static EventFacts describeEvent(CellEvent event, int intervalSeconds, long cutMillis, int methodVersion) {
         long intervalMillis = intervalSeconds * 1000L;
         EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
         int rampInCount = Math.toIntExact((window.startMillis() - window.rampInStartMillis()) / intervalMillis);
@@ -135,6 +135,7 @@ public final class EventParticipants implements ParticipantPages {
                 ? Precooling.hasStarted(event)
                 : Precooling.getFirstStartMillis(event) < window.startMillis();
         List<IntervalRange> occurrences = WindowIntervals.listOccurrences(window, event, intervalMillis);
+        boolean endsInPause = methodVersion >= 6 && !occurrences.isEmpty() && occurrences.getLast().end() < windowCount;
         return new EventFacts(
                 rampInCount,
                 Math.toIntExact((window.rampOutEndMillis() - window.endMillis()) / intervalMillis),
@@ -144,7 +145,7 @@ public final class EventParticipants implements ParticipantPages {
                 firstIntervals,
                 usedHoldoutCounts,
                 hasPrecooling ? Boolean.TRUE : null,
-                occurrences.size() > 1 ? occurrences : null);
+                occurrences.size() > 1 || endsInPause ? occurrences : null);
     }
 
     public int countParticipants() {

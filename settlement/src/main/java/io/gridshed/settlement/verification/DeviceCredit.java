@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class DeviceCredit {
     private final Positions eventPositions;
-    private final EventFacts facts;
+    private final VerificationParameters parameters;
     private final boolean[] isExcluded;
     private final long[] ownWeights;
     private final long[] totalWeights;
@@ -25,14 +25,14 @@ final class DeviceCredit {
     private Positions positions;
     private int overrunStart;
 
-    DeviceCredit(Positions eventPositions, int adjustedCount, EventFacts facts) {
-        this.facts = facts;
+    DeviceCredit(Positions eventPositions, VerificationParameters parameters) {
+        this.parameters = parameters;
         this.eventPositions = eventPositions;
         positions = eventPositions;
         isExcluded = new boolean[eventPositions.measuredCount()];
         ownWeights = new long[isExcluded.length];
         totalWeights = new long[isExcluded.length];
-        handoverMilliwattHours = new long[adjustedCount];
+        handoverMilliwattHours = new long[parameters.countAdjustedIntervals()];
     }
 
     /**
@@ -61,7 +61,7 @@ final class DeviceCredit {
             IntervalRange range = convertOffsets(row.start(), row.end());
             longRows.add(range);
             positions = positions.includeRow(range);
-            if (participant.excludesPauseRow(row.start(), row.end(), facts)) {
+            if (participant.excludesPauseRow(row.start(), row.end(), parameters)) {
                 Arrays.fill(isExcluded, range.start(), range.end(), true);
                 setShare(IntervalShare.createExclusion(row));
                 unsettledOffsets.add(Range.closedOpen(row.start(), row.end()));

@@ -38,7 +38,7 @@ final class DeviceInputs {
         parameters = verifier.parameters;
         resource = verifier.resource;
         positions = verifier.methodCalendar.positions;
-        credit = new DeviceCredit(positions, parameters.countAdjustedIntervals(), parameters.resolveEventFacts());
+        credit = new DeviceCredit(positions, parameters);
         comparedRange = parameters.computeComparedRange();
         methodProfiles = new ProfileBuilder(verifier.methodCalendar, readings);
         averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);

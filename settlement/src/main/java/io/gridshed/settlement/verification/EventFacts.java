@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstIntervals by stratum, the offset of the first interval that is measured; empty without strata
  * @param usedHoldoutCounts by stratum, the devices of the minimum holdout that the event selected; empty without strata
  * @param hasPrecooling true if the ramp-in has added load, and so serves for no same-day adjustment; otherwise absent
- * @param occurrences the intervals in which the event was in force, if it had a pause; absent before method version 5
+ * @param occurrences the intervals in which the event was in force, if it had a pause; absent before method version 5, which lists no single one
  */
 public record EventFacts(
         int rampInIntervalCount,

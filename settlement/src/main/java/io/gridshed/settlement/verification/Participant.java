@@ -199,14 +199,14 @@ public record Participant(
     }
 
     /**
-     * Returns whether the reading from {@code start} to {@code end}, exclusive, lies between two occurrences, and the device missed
+     * Returns whether the reading from {@code start} to {@code end}, exclusive, lies in a pause, and the device missed
      * the pause for less than half of it. A reading that another event shares is settled, so that its shares sum to one.
      */
-    public boolean excludesPauseRow(int start, int end, EventFacts facts) {
-        List<IntervalRange> occurrences = facts.occurrences();
+    public boolean excludesPauseRow(int start, int end, VerificationParameters parameters) {
+        List<IntervalRange> occurrences = parameters.resolveEventFacts().occurrences();
         if (occurrences == null
                 || start < 0
-                || end > occurrences.getLast().end()
+                || end > (parameters.resolveMethodVersion() < 6 ? occurrences.getLast().end() : parameters.countWindowIntervals())
                 || occurrences.stream().anyMatch(range -> range.countIntervalsWithin(start, end) > 0)) {
             return false;
         }
