@@ -39,7 +39,7 @@ def find_settled_end(participant: Json, window_count: int) -> int:
 
 
 def may_be_restricted_before_start(history: History, device_id: str, event_id: str, window_end: float) -> bool:
-    """Returns whether the device never curtailed, and an opt-out or exemption may have followed its selection. It then has no row."""
+    """Returns whether the device never curtailed, and an opt-out, exemption or move may have followed its selection. It then has no row."""
     entries, create_time = history.device_entries[device_id], history.creates[event_id].start_time
     if any(entry["kind"] == "curtailment_started" and entry["event_id"] == event_id for entry in entries):
         return False
@@ -55,7 +55,16 @@ def may_be_restricted_before_start(history: History, device_id: str, event_id: s
         is_new = request.acknowledgement_time > create_time or len(home_ids) > 1
         if is_covered and is_new and not request.is_refused and request.start_time < window_end:
             return True
-    return any(entry["is_opted_out"] for entry in choices)
+    commands = [entry["command"] for entry in entries if entry["kind"] == "command" and entry["command"]["event_id"] == event_id]
+    begin_time = min((command["not_before_ms"] / 1000 for command in commands if command["action"] != "release"), default=0)
+    has_moved = any(
+        device_id in request.body["device_ids"]
+        and not request.is_refused
+        and request.acknowledgement_time > create_time
+        and request.start_time < begin_time
+        for request in history.requests["move"]
+    )
+    return has_moved or any(entry["is_opted_out"] for entry in choices)
 
 
 def count_readings_after_removal(history: History, device_id: str, starts: Iterable[int]) -> int:

@@ -14,3 +14,8 @@ Taking it in changed its layout and added types. It also became stricter in thre
 |---|---|
 | A run with faults | Needs root and nine nodes, and its time limits depend on the machine's load |
 | The checker on a recorded history and nine doctored copies | Chosen: 1 s. It shows that the checker can fail, but not that the recorder still fits the API |
+
+## A device that moves before its start
+
+Seed 7 reported that a commanded device had no row. It was selected in advance, moved to another region 9 s before its start, applied its release, and never curtailed. The product is right: such a device has no period, and was not eligible at the start.
+The check excused that only after an opt-out or exemption. It now also does if the device never curtailed, and its move was sent before the start of each of its commands. In that history, this excuses one of 613 cases.

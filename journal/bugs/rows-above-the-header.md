@@ -44,3 +44,5 @@ Of 32 lists and device files on a real cluster, five were acknowledged and left 
 | A date alone above the header was refused | It is a title if no row has that format |
 
 `--device-file` still ignores a number in a further column with an unrelated name. `HomesEndToEndTest.refusesAFileOfDevicesThatHidesOne`, `ProtectiveImportTest.acceptsADateAboveTheHeader` and three cases of `refusesALineThatMayHideAHome` failed without these fixes.
+
+With all of these checks, a dry run of 200,000 rows against 300,000 devices takes 6.1 to 6.2 s, and 2.3 to 3.1 s on 0.3.0. Those are three runs each, one release after the other, on a busy machine.

@@ -261,6 +261,7 @@ final class CellFixture {
                         List.of(),
                         0,
                         1)
-                .withEventFacts(EventParticipants.describeEvent(event, readingIntervalSeconds, nowMillis, VerificationParameters.METHOD_VERSION));
+                .withEventFacts(EventParticipants.describeEvent(
+                        event, readingIntervalSeconds, nowMillis, VerificationParameters.METHOD_VERSION));
     }
 }

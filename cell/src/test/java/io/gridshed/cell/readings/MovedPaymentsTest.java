@@ -268,7 +268,8 @@ class MovedPaymentsTest {
                 VerificationParameters.MAX_LOOK_BACK_DAYS,
                 30,
                 VerificationParameters.METHOD_VERSION,
-                EventParticipants.describeEvent(event, 60, cell.getRegionTimeMillis(), VerificationParameters.METHOD_VERSION),
+                EventParticipants.describeEvent(
+                        event, 60, cell.getRegionTimeMillis(), VerificationParameters.METHOD_VERSION),
                 /* source= */ null);
         ReadingLoader loader =
                 (firstDeviceIndex, endDeviceIndex, intervals) -> cell.readings.readBlock(new ReadingQuery(

@@ -132,7 +132,8 @@ final class ModelRegion {
                         List.of(),
                         VerificationParameters.MAX_LOOK_BACK_DAYS,
                         1)
-                .withEventFacts(EventParticipants.describeEvent(getEvent(), INTERVAL_SECONDS, nowMillis, VerificationParameters.METHOD_VERSION));
+                .withEventFacts(EventParticipants.describeEvent(
+                        getEvent(), INTERVAL_SECONDS, nowMillis, VerificationParameters.METHOD_VERSION));
     }
 
     /** Returns the rows of a version or a view, as they are read from their stored form. */

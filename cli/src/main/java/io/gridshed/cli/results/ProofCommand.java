@@ -167,8 +167,7 @@ final class ProofCommand extends OperatorCommand {
                     share.ownWeight() == 0
                                     || proof.row()
                                             .participant()
-                                            .excludesPauseRow(
-                                                    offset, offset + intervalCount, parameters)
+                                            .excludesPauseRow(offset, offset + intervalCount, parameters)
                             ? "excluded"
                             : offset >= windowCount
                                             && Participant.isHalfSettled(offset, offset + intervalCount, settledEnd)

@@ -135,7 +135,9 @@ public final class EventParticipants implements ParticipantPages {
                 ? Precooling.hasStarted(event)
                 : Precooling.getFirstStartMillis(event) < window.startMillis();
         List<IntervalRange> occurrences = WindowIntervals.listOccurrences(window, event, intervalMillis);
-        boolean endsInPause = methodVersion >= 6 && !occurrences.isEmpty() && occurrences.getLast().end() < windowCount;
+        boolean endsInPause = methodVersion >= 6
+                && !occurrences.isEmpty()
+                && occurrences.getLast().end() < windowCount;
         return new EventFacts(
                 rampInCount,
                 Math.toIntExact((window.rampOutEndMillis() - window.endMillis()) / intervalMillis),

@@ -206,7 +206,10 @@ public record Participant(
         List<IntervalRange> occurrences = parameters.resolveEventFacts().occurrences();
         if (occurrences == null
                 || start < 0
-                || end > (parameters.resolveMethodVersion() < 6 ? occurrences.getLast().end() : parameters.countWindowIntervals())
+                || end
+                        > (parameters.resolveMethodVersion() < 6
+                                ? occurrences.getLast().end()
+                                : parameters.countWindowIntervals())
                 || occurrences.stream().anyMatch(range -> range.countIntervalsWithin(start, end) > 0)) {
             return false;
         }

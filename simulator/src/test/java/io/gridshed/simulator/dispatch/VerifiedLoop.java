@@ -246,7 +246,8 @@ final class VerifiedLoop {
                 countLookBackDays(method),
                 VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT,
                 VerificationParameters.METHOD_VERSION,
-                EventParticipants.describeEvent(event, intervalSeconds, loop.getNowMillis(), VerificationParameters.METHOD_VERSION),
+                EventParticipants.describeEvent(
+                        event, intervalSeconds, loop.getNowMillis(), VerificationParameters.METHOD_VERSION),
                 source);
         List<CellEvent> others = region.state.getEvents().stream()
                 .filter(other -> !other.getEventId().equals(event.getEventId()))
