@@ -55,7 +55,9 @@ def may_be_restricted_before_start(history: History, device_id: str, event_id: s
         is_new = request.acknowledgement_time > create_time or len(home_ids) > 1
         if is_covered and is_new and not request.is_refused and request.start_time < window_end:
             return True
-    commands = [entry["command"] for entry in entries if entry["kind"] == "command" and entry["command"]["event_id"] == event_id]
+    commands = [
+        entry["command"] for entry in entries if entry["kind"] == "command" and entry["command"].get("event_id") == event_id
+    ]
     begin_time = min((command["not_before_ms"] / 1000 for command in commands if command["action"] != "release"), default=0)
     has_moved = any(
         device_id in request.body["device_ids"]
