@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from fractions import Fraction
 
 from command_checks import list_cancels
-from history import CLOCK_TOLERANCE_S, History, READING_INTERVAL_S, parse_time
+from history import CLOCK_TOLERANCE_S, History, READING_INTERVAL_S, get_region, parse_time
 from result_checks import get_window, list_rows, list_shares
 
 # The longest restore window or cancel ramp of the workload.
@@ -42,7 +42,7 @@ def compute_dispatch_bounds(history: History, event_id: str, region: str) -> Dis
     cancel_send_times = [
         request.start_time
         for request in history.requests["cancel"] + history.requests["cancel_all"]
-        if request.site in ("center", region)
+        if request.site in ("center", get_region(region))
         and (request.subject_id == event_id or request.operation == "cancel_all")
         and request.effective_times.get(region, math.inf) > create.start_time
     ]
