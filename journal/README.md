@@ -135,6 +135,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Entries of version 5 replay in the live state machines](replay-of-version-5.md)
 - [Which history, and which location](histories-and-locations.md)
 - [Topology in the log](topology.md)
+- [Regions of several cells](regions-of-cells.md), and [a design for rebalancing them](region-rebalance.md)
 - [Draining and restarting nodes](rolling-restart.md)
 - [Certificates without a restart](certificate-reload.md)
 - [Reach time as a metric](reach-metric.md)
