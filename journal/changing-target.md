@@ -29,6 +29,8 @@ The first rule retains at most the depth of the recent dips, so the center's sma
 
 These figures are the same with and without the two rules, which such targets never trigger. One seed each.
 
+The stress test's case, on real processes, one run: the event selected 35,941 devices instead of about 88,000. The true shed was 107% of the target while it alternated and 97 to 98% afterwards. The result verified 515 kWh of a true 505.
+
 ## Left
 
 The answer to an amend is sent before its round, so only the status has the alarm.

@@ -16,6 +16,8 @@ In a cell of 2.4M devices, the first command left 0.9 to 1.1 s after the request
 
 Those are single runs on four shared processors. Apply must stay exact for version 6, down to the kinds of a bitmap's containers and the order of a hash map's cohorts, since snapshots contain both. The benchmark prints a hash of the final snapshot, which no step changed, and `ColumnBatchesTest` compares the bytes of each batch operation with its loop.
 
+On a quiet machine, the old code's survey took 712 to 942 ms and its apply 100 to 145, so shared processors inflate the table's figures. The new code has no such run yet, and the time to the first command has not been measured on separate machines.
+
 ## What we did not build
 
 | Option | Why not |

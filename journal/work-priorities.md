@@ -16,3 +16,5 @@ Gateway threads ran at nice 11, so that read barriers would not wait for them. E
 The pause is in the pool, in the output stream of every export route and between the slices of a search, so later work of those kinds gets it without asking. It lasts at most 5 s, and then leaves 1 s, so a constant stream of events cannot starve a result.
 
 A search's first slice never waits, so the console's short lists stay prompt during an emergency. Imports do not wait either: exemptions follow them in the same outbox.
+
+The effect on a cancel beside an export has not been measured yet.
