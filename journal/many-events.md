@@ -28,4 +28,4 @@ An entry replaces one chunk. A reader that remembers chunks by identity visits o
 
 One pass over 2,000 events takes 2.5 s instead of 33, with the model fitted as on a node. It still grows slightly faster than the events: the ramp budget adds 2,000 cached peaks six times a round. Where the sum of the peaks exceeds the ramp limit, it still evaluates every other ramp at each step.
 
-That figure is the third pass of one run inside one JVM. Real processes are not yet fast enough: with 2,000 feeder events, on a machine with six times more runnable threads than processors, a leader planned about 40 rounds a second and used 0.7 processors. A round took 60 ms, mostly waiting for the partitions' RPCs, and `RoundQueue` runs four at a time. The next step is one RPC and one entry for many small rounds.
+That figure is the third pass of one run inside one JVM. Real processes are not yet fast enough: with 2,000 feeder events, on a machine with six times more runnable threads than processors, a leader planned about 40 rounds a second and used 0.7 processors. A round took 60 ms, mostly waiting for the partitions' RPCs, and `RoundQueue` runs four at a time. An emergency beside them took 4.4 s to reach 95%, against 1.8 s alone, without a violation. The next step is one RPC and one entry for many small rounds.
