@@ -32,6 +32,7 @@ import java.util.stream.Collectors;
 /** Performs the steps of a rolling upgrade on a local cluster, as an operator would. Thread-safe. */
 record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<String> progressListener) {
     private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(30);
 
     /** Starts a process that has been stopped, and records that in the history. */
     @FunctionalInterface
@@ -58,7 +59,12 @@ record UpgradeSteps(FaultyCluster cluster, ClusterMonitor monitor, Consumer<Stri
 
     void finalizeUpgrade(boolean isRefusalExpected) throws IOException {
         try (var client = OperatorClient.connectToSite(cluster.getDirectory(), ClusterConfig.CENTER)) {
-            UpgradeStatus status = new UpgradeClient(client).finalizeUpgrade();
+            var upgrade = new UpgradeClient(client);
+            // After a partition, the center reconnects to a node only when its last handshake has timed out.
+            Polling.waitUntil(
+                    RECONNECT_TIMEOUT,
+                    () -> isRefusalExpected || upgrade.getStatus().state() != UpgradeStatus.State.NOT_READY);
+            UpgradeStatus status = upgrade.finalizeUpgrade();
             if (isRefusalExpected) {
                 throw new IOException("finalize_upgrade has is_refusal_expected, but gave " + status);
             }
