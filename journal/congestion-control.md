@@ -25,14 +25,17 @@ Pushes leave in a scattered order. Otherwise a feeder without power would be a l
 `benchmarks/limited_link.py DIRECTORY`: three nodes behind 50,000 packets a second each, on 8 cores of a busy machine. An echo program reaches 50,000 round trips a second there.
 Utilization counts from the first applied command to p95, so it includes about 0.3 s of round trips and of the last retransmissions.
 
-| The bottleneck is a router; 600,000 devices, 450,000 commands | p95, s | Utilization | Pushes per command |
-|---|---|---|---|
-| Event | 4.86 | 0.70 | 1.15 |
-| Cancel | 3.98 | 0.80 | 1.18 |
-| Event, as the link halves | 7.89 | 0.69 | **1.55** |
-| Cancel, as the link halves | **17.9** | 0.33 | 1.17 |
+| 450,000 devices, 337,500 commands; one run each | At the node's interface: p95, s; utilization; pushes per command | At a router |
+|---|---|---|
+| Event | 2.88; 0.85; 1.14 | 3.36; **0.75**; 1.25 |
+| Cancel | 2.69; 0.89; 1.15 | 2.78; 0.86; 1.27 |
+| Event, as the link halves | 4.22; 0.91; 1.14 | 4.67; 0.85; 1.26 |
+| Cancel, as the link halves | 4.52; **0.81**; 1.32 | 4.93; **0.75; 2.11** |
 
-That run saturated its cores, and preceded the fix for slight loss below. With 0.3.0 the halved link collapsed: two thirds of the event were confirmed after 15 s, and the nodes' metrics could no longer be read.
+The targets were a utilization of 0.85 and 1.35 pushes. Only the outbound direction was limited, and no run had a violation. We did not trace the last cell, in which the router dropped 596,000 packets.
+
+An earlier run at a router with 600,000 devices saturated its cores. Its halved event took 7.9 s, and its halved cancel 17.9 s, which led us to the defect with slight loss below.
+With 0.3.0 in that setting, two thirds of the halved event were confirmed after 15 s, and the nodes' metrics could no longer be read.
 
 ## Capacity model
 
@@ -59,7 +62,7 @@ One cell of 1.71M devices on five nodes; p95 in seconds, and pushes per command.
 | Standbys wait for a primary that makes progress | Their pushes per command there | 0.03 to 0.25 | 0.00 to 0.05 |
 | Confirmations of retransmissions no longer shape the distribution | The rate after a link halves | Spirals down, since old pushes seem due | Holds |
 | Requests stay paced while a barrier is late | Late barriers per step behind a router | 10 to 129, at 20,000 a second | 0 to 14, at 50,000, so not alone |
-| A standby waits 2 s for digests that stop on a full link | Standby pushes per command as the link halves | 0.29 to 0.34 | 0.04 to 0.20 |
+| A standby waits 2 s for digests that stop on a full link | Standby pushes per command as the link halves | 0.29 to 0.34 | 0.03 to 0.34 in later runs, so no clear gain |
 | The base yield follows a slight loss while the rate is below its peak | Share of the link that is used when the yield falls to 0.82 to 0.84, in the unit test | 26 to 56% | 98% |
 | A start at 100,000 instead of 60,000, and a gain of 1.4 near the nominal rate | `storm-burst`, seed 1 | 3.2 to 3.6 s | 2.9 to 3.0 s |
 

@@ -50,6 +50,16 @@ In a burst the machine is saturated, so the cores that idle work takes lengthen 
 A request was already dropped before its decryption. Dropping it before its copy as well would save 40 ns beside the kernel's 1,200, so we did not build that. The gain is in not reading it at all.
 With their own socket, confirmations no longer force a shard to read requests during a burst. It now reads one batch of requests per batch of pushes, instead of four.
 
+**On real processes this did not keep the useful rate level.** Three voters with 700,000 devices shared one core, in one run each, side by side:
+
+| p95, s | Before | After |
+|---|---|---|
+| Event; cancel, on two cores | 4.2; 2.6 | 3.5; 1.5 |
+| On one core. The cancel follows the event by 20 s | 22; 36 | **46**; 32 |
+
+Each node's shard got 8 to 10% of the core, and surveys, the compiler and RPC most of the rest. It sent about 2,000 pushes a second, and still read every request: 1,000 to 3,000 handshakes a second kept it reading ahead.
+The next step is to bound that while pushes wait.
+
 In the capacity model, with 1M devices on three nodes of 0.35 cores, a cancel took 6.4 s instead of 10.6 s (p95), and 1.65 pushes per command instead of 3.1. The rate of answered syncs stays at 56,000 to 57,000 a second from twice to ten times the capacity, as before.
 `cancel-in-storm` on 0.4 cores took 53 s instead of 100 s. On 1 core its event took **7.6 s instead of 4.3 s**, at a scale at which one pass outlasts a send window; we did not trace that.
 
