@@ -89,6 +89,7 @@ They ran in turn with 0.3.0 on six shared cores, with 8M devices, while the mach
 | With placement, 27 cells | 9.5, 18.3, 21.9 | 28, 49, 60 | 84, 83, 88 |
 
 Those times show only the load. The CPU times show that **the center now needs about a quarter more per device**, 10.5 µs against 8.4, compilation included. It spreads over more threads, so it can be faster only where cores are idle, which we have not measured.
+One run of that build with 20M devices, set up as in the first table but beside a full test suite, took 77 s and 176 s of the center's CPU. Its apply thread computed 18 s, against 24 s in 0.3.0.
 
 What stands in the way is that CPU time, in a flat profile: 500,000 a second would need five cores throughout. Two fifths of the samples parse rows, and a row of a split region is packed three times: for staging, for the log and for its cell.
 A batch that named a cell per device would save one of those, but scatter each cell's devices over the directory.
