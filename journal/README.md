@@ -15,7 +15,7 @@ Each entry records a design decision or a run: the problem, the options with the
 | Why a control group, and no market baseline? | [The default method](default-verification-method.md) |
 | Who is paid for an interval? | [Curtailment periods](curtailment-periods.md), [ownership periods](ownership-periods.md), [shares](interval-shares.md) |
 | What happens under overload? | [One policy](overload-policy.md), [retries](retry-collapse.md) |
-| How are a lost site and an upgrade handled? | [The archive](archive.md), [the checkpoint](upgrade-checkpoint.md) |
+| How are a lost site and an upgrade handled? | [The archive](archive.md), [the cluster version](cluster-version.md) |
 
 The lists below have every entry, by subject.
 
@@ -139,6 +139,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 - [Draining and restarting nodes](rolling-restart.md)
 - [Certificates without a restart](certificate-reload.md)
 - [Reach time as a metric](reach-metric.md)
+- [The log holds the cluster's version](cluster-version.md)
 - [Old entries are replayed only up to a checkpoint](upgrade-checkpoint.md)
 - [History lives in a record store, and a seal changes no answer](sealed-events.md)
 - [Refilling a voter](refill.md)
