@@ -40,7 +40,7 @@ Reach is p95 in the worst region. In every run all requests were acknowledged, r
 The runs with a fault miss the limit of 3 s:
 
 - The zone failed 3 s after a node of another zone had restarted, and the event of that second took 8.5 s. A cancel 1 s after both connector processes had restarted took 5.8 s, all of it for chargers.
-- With the cut-off region, 22 processes shared 6 cores with other work. Four of the six slow requests preceded the first restart, and one came 8 s after the partition had healed. We did not find their causes. The requests ended 2 s before the finalization, so this run needs repeating on idle cores.
+- With the cut-off region, 22 processes shared 6 cores with other work. Three of the six slow requests preceded the first restart, and one came 8 s after the partition had healed. We did not find their causes. The requests ended 2 s before the finalization, so this run needs repeating on idle cores.
   The cut-off region was upgraded meanwhile, and the finalization was refused until the partition had healed. In an earlier attempt it was also refused 5 s afterwards, because two nodes did not answer yet. The scenario's step now waits for the status.
 
 `fault-tests/upgrade_restores.sh` passed: 0.3.0 restores the archive and the backup that 0.4.0 has written at version 6, the backup also after a finalization.
@@ -49,7 +49,7 @@ The runs with a fault miss the limit of 3 s:
 
 - **A rolling restart as fast as readiness allows is too fast.** A node was ready after 2 to 5 s, but a device notices a lost session only at its next keepalive. After two restarts it had lost both. A node of 0.3.0 cannot drain, so `cluster restart` waits 75 s before each.
 - **A certificate is a format too.** The first run failed at once: 0.4.0 adds a common name to a connector's certificate, and 0.3.0 refuses that subject. No schema check could have seen it. The changelog has the step.
-- **26 processes do not fit on 6 shared cores.** An acknowledgement took 1 to 8 s already on 0.3.0, so that run was discarded, and the script has one region unless one is cut off.
+- **26 processes do not fit on 6 shared cores.** An acknowledgement took 2 to 4 s before the first restart, so that run was discarded, and the script has one region unless one is cut off.
 
 ## What remains
 
