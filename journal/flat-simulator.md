@@ -54,6 +54,8 @@ The same test compares every datagram with that of the frozen agent of 0.3.0. Th
 
 ## Not done
 
+`peak-event` has not run with 10M or 20M devices on this code. At 1.55 kB each, the 19M connected devices of the larger run need 30 GB of heap.
+
 Rounding the departures of idle datagrams to 32 ms would let four times as many share a packet on loopback. They would then also reach the servers in fewer, larger batches, which makes the servers look cheaper than they are.
 
 What stands in the way is the number of datagrams, since the kernel's share is per datagram. Firmware whose heartbeats need no reply removes the receive, a decryption and two of the three visits to the device.

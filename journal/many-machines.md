@@ -25,4 +25,13 @@ A lost machine would have left the others waiting for 15 minutes. Every machine 
 - A shard that was not the operator wrote out the acknowledged readings of all its devices at **every** operator step, on its event loops. That lay inside every reach time on separate machines, and would have run 2,000 times in `national-event`.
   It also logged every repeated reply after a submit. It now does each only where the operator's shard does. We found this by reading, and did not measure it.
 
+A rehearsal with 302,000 devices, two cells, 60 feeder events and a lost zone ran twice, on 7 server and 2 fleet namespaces:
+
+| Host | Simulator's lag: p99; maximum | Reach, p95 | Violations |
+|---|---|---|---|
+| 6 cores shared with other work, at a load average of 114 | 11 s; 174 s | 30 s and more | 22 of P4 |
+| 8 cores of its own | 0.11 s; 2.9 s | 1.6 to 2.1 s | None |
+
+In the first, the fleet's sockets dropped millions of datagrams. We take that for the cause of the violations, and did not trace them. In the second, reading the result's rows and checking the devices took 5 s.
+
 The method has run only in network namespaces on one machine. There all machines share `/proc/stat`, so the tables' shares of CPU time are those of the whole host.
