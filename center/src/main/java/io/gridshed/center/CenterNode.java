@@ -134,7 +134,7 @@ public final class CenterNode {
         routes.addAll(feed.createRoutes());
         ObjectStore archiveStore = context.runtime().openArchiveStore(context);
         closer.register(archiveStore::close);
-        routes.add(new ClusterArchive(archiveStore, context.config(), context.secrets()).createStatusRoute(clock));
+        routes.add(ClusterArchive.createStatusRoute(archiveStore, context, clock));
         OpenAdr openAdr =
                 OpenAdr.startOpenAdr(context, settings, replica, links, services.tokens(), results::getVersions);
         closer.register(openAdr::close);

@@ -270,8 +270,9 @@ final class RegionRead {
         return ids == null ? 0 : ids.size();
     }
 
-    private static List<String> limitIds(List<String> ids) {
-        return ids.subList(0, Math.min(ids.size(), RegionViews.MAX_LISTED_ID_COUNT));
+    /** Returns null for no identifiers, so that the field is absent as in one cell's response. */
+    private static @Nullable List<String> limitIds(List<String> ids) {
+        return ids.isEmpty() ? null : ids.subList(0, Math.min(ids.size(), RegionViews.MAX_LISTED_ID_COUNT));
     }
 
     private <T> Page<T> fetchPage(String cell, PageRequest page, Class<T> itemType) {

@@ -250,6 +250,22 @@ class CellsEndToEndTest {
         assertThat(findCell("d1100")).isEqualTo("south-c");
     }
 
+    @Test
+    @Order(9)
+    void reportsTheArchiveOfAddedCells() throws IOException {
+        assertThat(callCenter("/v1/archive").parseJson().findValuesAsText("site"))
+                .contains("south", "south-b", "south-c");
+    }
+
+    @Test
+    @Order(10)
+    void listsAnExemptionOfSeveralCellsAtTheRegionsApi() throws IOException {
+        runUntilAcknowledged("device exempt --reason several-cells d0 d100 d200");
+
+        assertThat(cluster.runCli("exemption list --site north --search several-cells").out())
+                .contains(" and 2 more");
+    }
+
     private Path writeDevices(String region, int firstIndex, int endIndex) throws IOException {
         return Files.writeString(
                 directory.resolve("devices.csv"),

@@ -15,6 +15,7 @@ import io.gridshed.files.format.InvalidInputException;
 import io.gridshed.registry.time.TimeSource;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,13 +55,14 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
                 .toList());
     }
 
-    public Route createStatusRoute(TimeSource clock) {
+    /** The route reads the configuration for each request, because a region or a cell can be added while the node runs. */
+    public static Route createStatusRoute(ObjectStore store, NodeContext context, TimeSource clock) {
         return Route.defineRoute(
                         "GET",
                         ArchiveStatus.PATH,
                         Permission.READ_MONITORING,
                         "Show what the archive holds of each log")
-                .respondWithJson(ArchiveStatus.class, _ -> readStatus(clock));
+                .respondWithJson(ArchiveStatus.class, _ -> new ClusterArchive(store, context.config(), context.secrets()).readStatus(clock));
     }
 
     private ArchiveStatus.Log readLogStatus(String site, LogKind log, TimeSource clock) {
