@@ -192,6 +192,7 @@ These studies set the direction of 0.4.0. [prototypes/](prototypes) has their me
 
 - [One OpenADR event dispatches many events](standing-events.md)
 - [A review is the center's answer](console-reviews.md)
+- [Operating a region of several cells by hand](cells-as-an-operator.md)
 - [The change feed](change-feed.md)
 - [Telemetry without work per client](telemetry.md)
 - [The structure and length of the manual](manual.md)

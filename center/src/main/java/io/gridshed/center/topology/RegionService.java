@@ -159,7 +159,23 @@ public final class RegionService {
                                 .formatted(region, status.getEpoch())));
             }
         });
-        return runner.awaitDelivery(decision, settings.exemptionTimeout());
+        return markUnreadySiblings(region, runner.awaitDelivery(decision, settings.exemptionTimeout()));
+    }
+
+    /** A rebuild concerns one cell, so {@code response} names its region as effective only if the region's other cells are ready. */
+    private OperationResponse markUnreadySiblings(String rebuiltCell, OperationResponse response) {
+        CellMap cellMap = replica.getCellMap();
+        String region = cellMap.getRegion(rebuiltCell);
+        List<String> unreadyCells = cellMap.listCells(region).stream()
+                .filter(cell -> !cell.equals(rebuiltCell) && getCellHealth(cell).state() != CellState.READY)
+                .toList();
+        if (unreadyCells.isEmpty()) {
+            return response;
+        }
+        return response.withoutEffectiveRegions()
+                .withAddedDetail(
+                        "This rebuild concerns only cell=%s. cells=%s of region=%s are not ready; see 'gridshed region status'."
+                                .formatted(rebuiltCell, unreadyCells, region));
     }
 
     static Map<String, Integer> selectListedVersions(List<RegionalManifest> listedResults) {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.SystemTimeSource;
@@ -262,8 +263,34 @@ class CellsEndToEndTest {
     void listsAnExemptionOfSeveralCellsAtTheRegionsApi() throws IOException {
         runUntilAcknowledged("device exempt --reason several-cells d0 d100 d200");
 
-        assertThat(cluster.runCli("exemption list --site north --search several-cells").out())
+        assertThat(cluster.runCli("exemption list --site north --search several-cells")
+                        .out())
                 .contains(" and 2 more");
+    }
+
+    @Test
+    @Order(11)
+    void reportsARegionAsRebuiltOnlyWithItsLastCell() throws IOException {
+        for (String cell : List.of("south", "south-b")) {
+            cluster.stopSite(cell);
+            DurableFiles.deleteTree(cluster.directory.getNodeDirectory(cell + "-1"));
+            assertThat(cluster.runCli("region init-cell", cell).exitStatus()).isZero();
+            cluster.startSite(cell);
+        }
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> cluster.runCli("region status")
+                        .out()
+                        .matches("(?s).*  south +needs_rebuild.*  south-b +needs_rebuild.*"));
+
+        JsonNode first = runUntilAcknowledged("region rebuild south --old-nodes-retired");
+        await().atMost(InProcessCluster.TIMEOUT)
+                .until(() -> cluster.runCli("region status").out().matches("(?s).*  south +ready.*"));
+        JsonNode last = runUntilAcknowledged("region rebuild south-b --old-nodes-retired");
+
+        assertThat(listTexts(first, "effective_regions")).isEmpty();
+        assertThat(listTexts(first, "effective_cells")).containsExactly("south");
+        assertThat(first.path("detail").asText()).contains("cells=[south-b] of region=south are not ready");
+        assertThat(listTexts(last, "effective_regions")).containsExactly("south");
     }
 
     private Path writeDevices(String region, int firstIndex, int endIndex) throws IOException {

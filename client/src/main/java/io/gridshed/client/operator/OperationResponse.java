@@ -159,13 +159,22 @@ public record OperationResponse(
     }
 
     public OperationResponse withAddedDetail(String sentences) {
+        return createCopy(detail == null ? sentences : detail + " " + sentences, effectiveRegions);
+    }
+
+    /** Keeps {@code effectiveCells}. */
+    public OperationResponse withoutEffectiveRegions() {
+        return createCopy(detail, List.of());
+    }
+
+    private OperationResponse createCopy(@Nullable String newDetail, List<String> newEffectiveRegions) {
         return new OperationResponse(
                 outcome,
                 requestId,
-                detail == null ? sentences : detail + " " + sentences,
+                newDetail,
                 event,
                 exemptionId,
-                effectiveRegions,
+                newEffectiveRegions,
                 pendingRegions,
                 refusedRegions,
                 stoppedEventState,

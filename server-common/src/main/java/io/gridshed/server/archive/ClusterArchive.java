@@ -62,7 +62,9 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
                         ArchiveStatus.PATH,
                         Permission.READ_MONITORING,
                         "Show what the archive holds of each log")
-                .respondWithJson(ArchiveStatus.class, _ -> new ClusterArchive(store, context.config(), context.secrets()).readStatus(clock));
+                .respondWithJson(
+                        ArchiveStatus.class,
+                        _ -> new ClusterArchive(store, context.config(), context.secrets()).readStatus(clock));
     }
 
     private ArchiveStatus.Log readLogStatus(String site, LogKind log, TimeSource clock) {
