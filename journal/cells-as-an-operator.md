@@ -23,8 +23,9 @@ Both regions began with one cell and grew with `region add-cell`, so each had a 
 - An amend of the scope brought the new cell into an earlier event. An event with steps ran in the region, and was cancelled locally.
 - With one cell paused, a result and a payment run named the missing cell. The next run paid the rest: $1,215.38 in all for 1,198 devices at $1 and 8.691 kWh at $2.
 - A restore of only `north/north`, a return to a backup from before `add-cell`, and `cluster restart` of a region in an event all completed.
+- In a second cluster of two cells, an amend was held for a second approver, and the approved shares summed to its target.
 - Device, credential and result exports had the whole region. An added cell got a connector process.
 
 ## Not tried
 
-Approvals, OpenADR, feeder limits, the console, real chargers or vendors, a market's baseline, cuts between running cells, and sites of several voters.
+OpenADR, feeder limits, the console, real chargers or vendors, a market's baseline, cuts between running cells, and sites of several voters.
