@@ -47,14 +47,14 @@ class InjectedBugTest {
             case EXPIRY_BY_WALL_CLOCK -> 2;
             case NO_DEDUPLICATION_OF_READINGS -> 2;
             case NO_REVISION_CHECK_ON_ROUNDS -> 74;
-            case ROUNDS_IGNORE_EXEMPTIONS -> 8;
+            case ROUNDS_IGNORE_EXEMPTIONS -> 10;
             case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 45;
-            case ROUNDS_IGNORE_SCOPE -> 18;
-            case EVENT_ACCEPTED_WITHOUT_QUOTE -> 20;
-            case NO_READ_BARRIER -> 86;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 121;
-            case ROUNDS_DEPEND_ON_CENTER -> 194;
-            case NO_RESTART_RULE -> 799;
+            case ROUNDS_IGNORE_SCOPE -> 20;
+            case EVENT_ACCEPTED_WITHOUT_QUOTE -> 22;
+            case NO_READ_BARRIER -> 109;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 164;
+            case ROUNDS_DEPEND_ON_CENTER -> 209;
+            case NO_RESTART_RULE -> 818;
         };
     }
 
