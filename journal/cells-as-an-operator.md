@@ -12,9 +12,9 @@ Both regions began with one cell and grew with `region add-cell`, so each had a 
 | `exemption list --site north`, with an exemption in two cells | The CLI failed with a stack trace. The merged exemption had an empty list where one cell omits the field. | Fixed |
 | Premises readings of a home without devices, then `region add-cell`, then the home's first device | The device went to the new cell, and `readings show` fell from 50 Wh to 0. A second import repaired it. | Open. It needs the same copy as [a move](bugs/premises-readings-stay-after-move.md). |
 | One `vendor_group` for enrolled devices of two cells | The import gave no warning, and a move within the region changed nothing. A removal and an import joined them. | Open |
-| `event status` with one cell paused | `Measured` was 0.037 MW, `PARTIAL, without: north`, but the only other region had 0.007 MW. | Open |
+| `event status` with one cell paused | `Measured` was 0.037 MW, `PARTIAL, without: north`, but the only other region had 0.007 MW. | Fixed. The status names the cells in `unmeasured_cells`. |
 
-`CellsEndToEndTest` covers the three fixes.
+`CellsEndToEndTest` covers the fixes.
 
 ## Correct
 

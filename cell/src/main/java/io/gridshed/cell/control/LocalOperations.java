@@ -261,6 +261,7 @@ public final class LocalOperations {
                 List.of(),
                 /* ageMs= */ 0,
                 List.of(status),
+                List.of(),
                 List.of());
     }
 

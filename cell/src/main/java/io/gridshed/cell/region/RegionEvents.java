@@ -90,7 +90,8 @@ final class RegionEvents {
                 cellMap.listRegions(silentCells),
                 /* ageMs= */ 0,
                 regions,
-                silentCells);
+                silentCells,
+                /* unmeasuredCells= */ List.of());
     }
 
     /** Leaves out each cell that has only the region's cancel of the event, unless all have no more. */

@@ -101,7 +101,7 @@ public final class EventViews {
                 : null;
         Set<String> expectedCells = Maps.filterValues(event.getSharesMap(), share -> !hasLeftScope(share))
                 .keySet();
-        List<String> unmeasuredRegions = expectedCells.stream()
+        List<String> unmeasuredCells = expectedCells.stream()
                 .filter(name -> regions.stream()
                         .noneMatch(region -> region.region().equals(name) && CellSums.isMeasured(region)))
                 .sorted()
@@ -109,13 +109,13 @@ public final class EventViews {
         return new EventStatus(
                 summary,
                 Megawatts.sumPresentValues(regions, RegionEventStatus::measuredMw),
-                cellMap.listRegions(unmeasuredRegions),
+                cellMap.listRegions(unmeasuredCells),
                 measured.stream()
                         .flatMap(region -> Stream.ofNullable(region.measurementAgeMs()))
                         .max(Long::compare)
                         .map(regionAgeMillis -> regionAgeMillis + ageMillis)
                         .orElse(null),
-                measured.isEmpty() ? null : computeSilentFraction(event, measured, unmeasuredRegions),
+                measured.isEmpty() ? null : computeSilentFraction(event, measured, unmeasuredCells),
                 Megawatts.sumPresentValues(regions, RegionEventStatus::estimatedMw),
                 shortfallMw,
                 plan == null ? null : plan.sustainableUntil(),
@@ -136,7 +136,8 @@ public final class EventViews {
                 cellMap.listRegions(unreachableCells),
                 ageMillis,
                 CellSums.sumStatuses(regions, expectedCells, cellMap),
-                cellMap.listVisibleNames(unreachableCells));
+                cellMap.listVisibleNames(unreachableCells),
+                cellMap.listVisibleNames(unmeasuredCells));
     }
 
     /**
@@ -205,9 +206,9 @@ public final class EventViews {
     }
 
     private static double computeSilentFraction(
-            EventRecord event, List<RegionEventStatus> measured, List<String> unmeasuredRegions) {
+            EventRecord event, List<RegionEventStatus> measured, List<String> unmeasuredCells) {
         Map<String, Long> shareWatts = Maps.transformValues(event.getSharesMap(), Share::getWatts);
-        double silentWatts = unmeasuredRegions.stream()
+        double silentWatts = unmeasuredCells.stream()
                         .mapToDouble(name -> (double) shareWatts.getOrDefault(name, 0L))
                         .sum()
                 + measured.stream()

@@ -83,6 +83,7 @@ final class EventText {
                 .addField("Target (MW)", event.targetMw())
                 .addField("Measured (MW)", requireNonNullElse(status.measuredMw(), "unknown"))
                 .addField("  PARTIAL, without", status.measuredMw() == null ? null : status.unmeasuredRegions())
+                .addField("    only its cells", status.measuredMw() == null ? null : status.unmeasuredCells())
                 .addField("  age (s)", ageMs == null ? null : ageMs / 1000)
                 .addField(
                         "  silent share (%)",

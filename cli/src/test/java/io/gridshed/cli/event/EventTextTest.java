@@ -57,6 +57,7 @@ class EventTextTest {
                 List.of("south"),
                 0,
                 List.of(),
+                List.of(),
                 List.of());
         var times = new LocalTimes(() -> new Session(
                 TokenAuthority.INITIAL_ADMINISTRATOR, List.of(), "center-1", "center", time, List.of(), List.of()));

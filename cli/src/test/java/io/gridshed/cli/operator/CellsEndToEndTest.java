@@ -182,6 +182,7 @@ class CellsEndToEndTest {
         assertThat(listTexts(fleet.path("event"), "left_out_regions")).containsExactly("north");
         assertThat(listTexts(status, "unreachable_regions")).containsExactly("north");
         assertThat(listTexts(status.at("/regions/0"), "missing_cells")).containsExactly("north-b");
+        assertThat(listTexts(status, "unmeasured_cells")).containsExactly("north-b");
         for (JsonNode response : List.of(cancel, exemption)) {
             assertThat(listTexts(response, "effective_regions")).isEmpty();
             assertThat(listTexts(response, "pending_regions")).containsExactly("north");

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * An event with its live state in each region.
  *
  * @param measuredMw the sum over the regions that have a measurement; absent if none has
- * @param unmeasuredRegions the regions whose shed is unknown. Unless this is empty, {@code measuredMw} is not the total.
+ * @param unmeasuredRegions the regions whose shed is unknown, wholly or in {@code unmeasuredCells}. Unless this is empty, {@code measuredMw} is not the total.
  * @param measurementAgeMs of the oldest part of {@code measuredMw}
  * @param silentFraction the regions' {@code silent_fraction}, weighted by their shares; an unmeasured region counts as silent
  * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings, or predicted
@@ -46,7 +46,10 @@ public record EventStatus(
         List<RegionEventStatus> regions,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> unreachableCells) {
+        List<String> unreachableCells,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> unmeasuredCells) {
     /** Returns the state of each cell that has answered. Only these have rounds. */
     public List<RegionEventStatus> listCellStatuses() {
         return regions.stream()
