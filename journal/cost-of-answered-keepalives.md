@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first alternating comparison with f5ea7f3c at 5M devices showed reach times 1.1 to 1.8 times as long, and one run collapsed. [The manual](../docs/performance.md#5m-and-10m-devices-on-one-machine) has all runs.
+The first alternating comparison with f5ea7f3c at 5M devices showed reach times 1.1 to 1.8 times as long, and one run collapsed. [The manual](performance-of-earlier-releases.md#5m-and-10m-devices-on-one-machine) has all runs.
 
 ## Roofline
 

@@ -1,6 +1,6 @@
 # Performance of earlier releases
 
-The manual gave these figures for commits up to f5ea7f3c, with the targets of that time. They have not been measured again. Each run's history had 0 violations unless stated,
+The manual gave these figures for commits before 0.3.0, with the targets of that time. They have not been measured again. Each run's history had 0 violations unless stated,
 and **bold figures miss their target.** The baseline, broker and MQTT comparisons are of release 0.1.0. [The manual](../docs/performance.md) has the present figures.
 
 ## One node per machine
@@ -165,3 +165,32 @@ gridshed scenario run scenarios/mqtt-storm.yaml --device-count 45000 --data-dir 
 | Returning devices hold their state, p95 | 1.9 s | 0.9 s |
 | Their 13.8M readings durable | 34 s | 35 s |
 | Worst shard's lag, p99 | 0.35 s | 0.11 s |
+
+## 5M and 10M devices on one machine
+
+The command is [the present one](../docs/performance.md#5m-and-10m-devices-on-one-machine).
+The versions ran alternately on otherwise idle AMD EPYC virtual machines with 32 cores and 128 GB, each with its own simulator. An event selects 1.4M devices.
+Each cell has three runs in order. The first is of 0.2.2 and the others of ae5506f5. The second is the start of [the run with failures](../docs/performance.md#failures-at-5m-devices), whose memory and violations cover all of it.
+The host delayed the virtual CPUs by 273, 174 and 2 CPU-seconds in the runs of 0.2.1, and by 78, 180 and 2 in the others, so the third pair is the most reliable.
+
+| 5M devices | 0.2.1 | 0.2.2, then ae5506f5 |
+|---|---|---|
+| First event, s | 3.1, 3.3, 2.6 | **4.6, 24, 2.9** |
+| Its cancel, s | 2.0, 2.7, 2.0 | **3.7, 20, 2.9** |
+| Second event, s | 2.3, 2.8, 2.1 | **3.6, 93, 3.4** |
+| Its first command, s | 0.35, 0.37, 0.32 | 0.84, 1.11, 0.77 |
+| Servers, µs per command of the first event | 36, 34, 32 | **61, 38, 39** |
+| Simulator, the same | 23, 30, 26 | 44, 11, 29 |
+| Idle cores before the first event: servers | 7.3, 6.6, 5.1 | **8.4, 9.9, 7.3** |
+| Simulator, the same | 4.8, 4.7, 3.9 | 5.6, 13.1, 5.0 |
+| Datagrams per device and minute then | 6.8, 6.8, 6.8 | 8.9, 7.9, 8.9 |
+| Live heap, bytes per device and node | 345, 315, 346 | 320, 354, 321 |
+| Largest region node, peak resident GB | 1.4, 2.1, 1.4 | 1.4, 2.8, 1.4 |
+| Import, s | 32, 27, 21 | **19, 21, 18** |
+| Violations | 0, 0, 0 | 0, **569**, 0 |
+
+A command costs up to a third more than before, and the idle load up to twice as much. Before the third pair's second event, the servers took 9.8 cores instead of 4.8, and the simulator 6.1 instead of 3.1.
+So three eighths of the added load are the simulator's. The fleet is under 2 minutes old in these runs, which is its [worst case](cost-of-answered-keepalives.md).
+
+**10M devices overload this machine in both versions.** In one pair, with `duration_s=75`, the first event took 20 s at 0.2.1 and **39 s** at 0.2.2, and its cancel 34 and **36 s**.
+The simulator lagged by 13 s (p99) in both, and its collector took up to 10 cores. Devices connected at 76,000 and 52,000 a second.

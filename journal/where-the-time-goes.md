@@ -68,7 +68,7 @@ The machine is busy, not waiting: no phase waits for a disk, and shards wait for
 | Nothing leaves before the leader has selected | The first command arrives after 0.41 to 0.65 s, and the first cancel after 0.02 to 0.07 s | [Partitioned selection](region-partitions.md) |
 | Verification starts cold, beside the routine traffic | Its threads get 8.5 of 32 cores | A warm-up, and less routine traffic |
 
-None of these was worked on. 10M devices [overload this machine](../docs/performance.md#5m-and-10m-devices-on-one-machine).
+None of these was worked on. 10M devices [overload this machine](performance-of-earlier-releases.md#5m-and-10m-devices-on-one-machine).
 
 ## An incomplete total that the runs showed
 
